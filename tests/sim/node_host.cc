@@ -211,6 +211,7 @@ void NodeHost::sample_resources(Thread thread) {
   const ResourceSample sample{
       .disk_free_bytes = disk_.get_free_bytes(),
       .viewer_bytes_total = viewer_byte_count_,
+      .viewer_start_total = viewer_start_count_,
       .unix_time_ms = kStartUnixTimeMs + get_environment().get_time().time_since_epoch() / 1ms};
   thread == Thread::kMain ? handle_input(sample) : handle_delivery_input(sample);
   get_environment().schedule(kResourceSampleInterval,

@@ -12,6 +12,7 @@ using Kind = ViewerRequest::Kind;
 
 constexpr Duration kRetryDelay = 300ms;
 constexpr std::uint64_t kSegmentSeconds = 2;
+constexpr Sequence kStepUpInterval = 5;  // In segments.
 // One element per tenth of the viewers.
 constexpr std::array<std::size_t, 10> kRenditionIndexes = {0, 1, 1, 1, 1, 2, 2, 2, 3, 3};
 
@@ -30,21 +31,19 @@ Audience::Audience(Fleet& fleet, const Scenario& scenario, std::vector<std::uint
       cabinets_(fleet.get_cabinet_count()),
       channels_(scenario.topology.channel_count) {}
 
-void Audience::join_channel(Shard& entry, std::size_t channel_index, std::uint32_t viewer_count,
-                            std::size_t home_cabinet_index) {
+void Audience::join_channel(Shard& entry, std::size_t channel_index, bool replaces_viewer) {
   const auto handle_response = [=, this, &entry](const ViewerResponse& response) {
-    const auto retry = [=, this, &entry] {
-      join_channel(entry, channel_index, viewer_count, home_cabinet_index);
-    };
     Totals& totals = cabinets_[entry.get_index()].totals;
     if (response.status != 200) {
       ++totals.refusal_count;
-      return entry.get_environment().schedule(kRetryDelay, retry);
+      return entry.get_environment().schedule(
+          std::max<Duration>(kRetryDelay, std::chrono::seconds(response.retry_after_s)),
+          [=, this, &entry] { join_channel(entry, channel_index, replaces_viewer); });
     }
     NodeHost& node = fleet_.get_node_by_host(parse_first_host(*response.body));
     const Shard& target = fleet_.get_shard(node.get_address());
-    if (target.get_index() != home_cabinet_index) totals.remote_viewer_count += viewer_count;
-    entry.post_task(target, [=, this, &node] { add_viewers(node, channel_index, viewer_count); });
+    if (&target != &entry && !replaces_viewer) ++totals.remote_viewer_count;
+    entry.post_task(target, [=, this, &node] { add_viewer(node, channel_index, replaces_viewer); });
   };
   entry.get_environment()
       .get_random()
@@ -52,17 +51,26 @@ void Audience::join_channel(Shard& entry, std::size_t channel_index, std::uint32
       ->send_viewer_request({.channel = format_channel_name(channel_index)}, handle_response);
 }
 
-void Audience::add_viewers(NodeHost& node, std::size_t channel_index, std::uint32_t viewer_count) {
+void Audience::add_viewer(NodeHost& node, std::size_t channel_index, bool replaces_viewer) {
   const Shard& shard = fleet_.get_shard(node.get_address());
   Environment& environment = shard.get_environment();
-  for (std::uint32_t index = 0; index < viewer_count; ++index) {
-    const std::size_t rendition_index = environment.get_random().draw_element(kRenditionIndexes);
-    Follower& follower = cabinets_[shard.get_index()]
-                             .followers[{node.get_address(), channel_index, rendition_index}];
-    if (follower.viewer_count++ > 0) continue;
-    follower = {&node, channel_index, rendition_index, 1, environment.get_time()};
-    send_request(follower, Kind::kPlaylist, std::nullopt);
+  Cabinet& cabinet = cabinets_[shard.get_index()];
+  if (replaces_viewer && cabinet.viewers.empty()) return;
+  const std::size_t rendition_index = environment.get_random().draw_element(kRenditionIndexes);
+  Follower& follower = cabinet.followers[{node.get_address(), channel_index, rendition_index}];
+  if (replaces_viewer) {
+    Follower*& viewer =
+        cabinet.viewers[environment.get_random().draw_index(cabinet.viewers.size())];
+    --std::exchange(viewer, &follower)->viewer_count;
+  } else {
+    cabinet.viewers.push_back(&follower);
   }
+  node.add_viewer_start();
+  ++follower.viewer_count;
+  if (follower.is_fetching) return;
+  follower = {&node, channel_index, rendition_index,       rendition_index,
+              1,     true,          environment.get_time()};
+  send_request(follower, Kind::kPlaylist, std::nullopt);
 }
 
 void Audience::send_request(Follower& follower, Kind kind, std::optional<Sequence> sequence) {
@@ -70,11 +78,15 @@ void Audience::send_request(Follower& follower, Kind kind, std::optional<Sequenc
                         .channel = format_channel_name(follower.channel_index),
                         .rendition = scenario_.renditions[follower.rendition_index].name,
                         .sequence = sequence};
-  if (kind == Kind::kSegment) request.request_count = follower.viewer_count;
+  if (kind == Kind::kSegment) request.request_count = std::max(follower.viewer_count, 1U);
   follower.node->send_viewer_request(request, [=, this, &follower](const ViewerResponse& response) {
     if (response.status != 200) {
       require(response.status == 503, "P3", "node={} answered {}", follower.node->get_id(),
               *response.body);
+      if (response.body->find("overloaded") != std::string::npos &&
+          follower.rendition_index + 1 < bitrates_bps_.size()) {
+        ++follower.rendition_index;
+      }
       fleet_.get_shard(follower.node->get_address())
           .get_environment()
           .schedule(kRetryDelay, [=, this, &follower] { send_request(follower, kind, sequence); });
@@ -106,7 +118,9 @@ void Audience::handle_segment(Follower& follower, Sequence sequence, const std::
   max_wait = std::max(max_wait, now - std::exchange(follower.advance_time, now));
   follower.node->add_viewer_bytes(follower.viewer_count * kSegmentSeconds *
                                   bitrates_bps_[follower.rendition_index] / 8);
-  send_request(follower, Kind::kPlaylist, sequence + 1);
+  if (sequence % kStepUpInterval == 0) follower.rendition_index = follower.preferred_index;
+  follower.is_fetching = follower.viewer_count > 0;
+  if (follower.is_fetching) send_request(follower, Kind::kPlaylist, sequence + 1);
 }
 
 Audience::Totals Audience::take_totals() {
@@ -116,17 +130,21 @@ Audience::Totals Audience::take_totals() {
     Cabinet& cabinet = cabinets_[index];
     totals.remote_viewer_count += cabinet.totals.remote_viewer_count;
     totals.refusal_count += cabinet.totals.refusal_count;
-    totals.follower_count += cabinet.followers.size();
     totals.max_wait = std::max(totals.max_wait, std::exchange(cabinet.totals.max_wait, {}));
     for (const auto& [key, follower] : cabinet.followers) {
+      if (!follower.is_fetching) continue;
+      ++totals.follower_count;
       totals.viewer_count += follower.viewer_count;
+      if (follower.rendition_index != follower.preferred_index) {
+        totals.stepped_down_viewer_count += follower.viewer_count;
+      }
       totals.max_wait = std::max(totals.max_wait, fleet_.get_time() - follower.advance_time);
     }
   }
   return totals;
 }
 
-std::vector<double> Audience::list_egress(double factor) const {
+std::vector<double> Audience::list_egress_bps() const {
   std::vector<double> rates;
   for (std::size_t index = 0; index < cabinets_.size(); ++index) {
     const Shard& shard = *fleet_.get_shards()[index];
@@ -136,18 +154,18 @@ std::vector<double> Audience::list_egress(double factor) const {
       rates_bps[follower.node] += follower.viewer_count * bitrates_bps_[follower.rendition_index];
     }
     for (const NodeHost* node : shard.get_nodes()) {
-      rates.push_back(factor * static_cast<double>(rates_bps[node]));
+      rates.push_back(static_cast<double>(rates_bps[node]));
     }
   }
   return rates;
 }
 
-std::map<std::size_t, std::uint32_t> Audience::count_viewers(std::size_t cabinet_index) const {
-  std::map<std::size_t, std::uint32_t> counts;
-  for (const auto& [key, follower] : cabinets_[cabinet_index].followers) {
-    counts[follower.channel_index] += follower.viewer_count;
+std::vector<std::size_t> Audience::list_watched_channels(std::size_t cabinet_index) const {
+  std::vector<std::size_t> indexes;
+  for (const Follower* viewer : cabinets_[cabinet_index].viewers) {
+    indexes.push_back(viewer->channel_index);
   }
-  return counts;
+  return indexes;
 }
 
 }  // namespace vmesh::sim::fleet

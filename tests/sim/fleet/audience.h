@@ -11,14 +11,15 @@
 
 namespace vmesh::sim::fleet {
 
-// Models viewers. A cohort sends one real join. All viewers of one rendition at one node share one
+// Models viewers. Each sends a real join. All viewers of one rendition at one node share one
 // follower, which fetches each segment with blocking reloads and charges the node for all of them.
 // Checks that each segment has one version (P5), and that playlists do not go backwards (P8).
 class Audience {
  public:
   struct Totals {
     std::uint64_t viewer_count = 0;
-    std::uint64_t remote_viewer_count = 0;  // Served outside their own cabinet.
+    std::uint64_t remote_viewer_count = 0;        // Joins that led outside the viewer's cabinet.
+    std::uint64_t stepped_down_viewer_count = 0;  // Their node withdraws their rendition.
     std::uint64_t follower_count = 0;
     std::uint64_t refusal_count = 0;
     // The longest wait of a follower for a segment since the last call, including a current wait.
@@ -28,26 +29,30 @@ class Audience {
   // `bitrates_bps` has one element per rendition of the scenario.
   Audience(Fleet& fleet, const Scenario& scenario, std::vector<std::uint64_t> bitrates_bps);
 
-  // Sends a join to a random node of `entry`, whose task this must be, until it is admitted.
-  void join_channel(Shard& entry, std::size_t channel_index, std::uint32_t viewer_count,
-                    std::size_t home_cabinet_index);
+  // Sends a join to a random node of `entry`, whose task this must be, until it is admitted. If it
+  // `replaces_viewer`, a random viewer of the admitting cabinet then leaves.
+  void join_channel(Shard& entry, std::size_t channel_index, bool replaces_viewer);
 
   // Each only while the fleet is not running.
   [[nodiscard]] Totals take_totals();  // Omits lost cabinets.
-  // Returns the bits per second that each running node sends to viewers, times `factor`.
-  [[nodiscard]] std::vector<double> list_egress(double factor) const;
-  [[nodiscard]] std::map<std::size_t, std::uint32_t> count_viewers(std::size_t cabinet_index) const;
+  // Returns the bits per second that each running node sends to viewers.
+  [[nodiscard]] std::vector<double> list_egress_bps() const;
+  // Returns the channel index of each viewer that the cabinet serves.
+  [[nodiscard]] std::vector<std::size_t> list_watched_channels(std::size_t cabinet_index) const;
 
  private:
   struct Follower {
     NodeHost* node = nullptr;
     std::size_t channel_index = 0;
+    std::size_t preferred_index = 0;
     std::size_t rendition_index = 0;
     std::uint32_t viewer_count = 0;
+    bool is_fetching = false;  // It stops at the first segment that no viewer needs.
     MonotonicTime advance_time;
   };
   struct Cabinet {
     std::map<std::tuple<Address, std::size_t, std::size_t>, Follower> followers;
+    std::vector<Follower*> viewers;  // One element per viewer.
     Totals totals;
   };
   struct Channel {
@@ -55,8 +60,8 @@ class Audience {
     std::map<std::pair<std::size_t, Sequence>, std::uint64_t> segment_hashes;  // By rendition.
   };
 
-  void add_viewers(NodeHost& node, std::size_t channel_index, std::uint32_t viewer_count);
-  // Retries until the status is 200.
+  void add_viewer(NodeHost& node, std::size_t channel_index, bool replaces_viewer);
+  // Retries until the status is 200, and steps down from a withdrawn rendition.
   void send_request(Follower& follower, ViewerRequest::Kind kind, std::optional<Sequence> sequence);
   void handle_segment(Follower& follower, Sequence sequence, const std::string& body);
 

@@ -31,7 +31,6 @@ int run_command(int argument_count, char** argument_values) {
   app.add_option("--viewers", options.viewer_count, "0 selects 133,334 per cabinet")
       ->check(CLI::Range(0, 1'000'000'000));
   app.add_option("--regions", options.region_count, "0 gives the nodes no region");
-  app.add_option("--cohort-size", options.cohort_size)->check(CLI::Range(1, 1000));
   app.add_option("--ramp-s", options.ramp_s)->check(CLI::Range(1, 3600));
   app.add_option("--uplink-gbps", options.uplink_gbps)->check(CLI::Range(0.1, 1000.0));
   app.add_flag("--cabinet-loss,!--no-cabinet-loss", options.loses_cabinet);

@@ -18,6 +18,8 @@ using Json = nlohmann::ordered_json;
 // Bitrates and uplinks are this many times lower than in production.
 constexpr std::uint64_t kBitrateDivisor = 750;
 constexpr std::uint64_t kSourceBps = 6'000'000 / kBitrateDivisor;
+constexpr double kMeanViewerMbps = 2.4;           // With the rendition weights of Audience.
+constexpr double kMaxUnrefusedUtilization = 0.7;  // P15.
 constexpr double kMeanSessionSeconds = 600;
 constexpr std::size_t kCreationClientCount = 64;
 constexpr std::size_t kLostCabinetIndex = 0;
@@ -54,7 +56,7 @@ class Simulation {
         fleet_(scenario_, static_cast<std::uint64_t>(options.uplink_gbps * 1e9 / kBitrateDivisor),
                random_.draw_bits(), options.thread_count),
         meter_(fleet_),
-        audience_(fleet_, scenario_, {kSourceBps, kSourceBps / 2, kSourceBps / 4, kSourceBps / 8}),
+        audience_(fleet_, scenario_, bitrates_bps_),
         acquisitions_(fleet_.get_shards().size()) {
     for (std::size_t rank = 1; rank <= options.topology.channel_count; ++rank) {
       cumulative_weights_.push_back((rank == 1 ? 0 : cumulative_weights_.back()) +
@@ -152,10 +154,10 @@ class Simulation {
     fleet_.run_for(2 * kSegmentDuration);
   }
 
-  void schedule_join(Shard& home, std::size_t channel_index, std::uint32_t viewer_count,
-                     Duration max_delay) {
-    home.get_environment().schedule(random_.draw_duration(0s, max_delay), [=, this, &home] {
-      audience_.join_channel(home, channel_index, viewer_count, home.get_index());
+  void schedule_join(std::size_t channel_index, bool replaces_viewer, Duration max_delay) {
+    Shard& entry = draw_cabinet();
+    entry.get_environment().schedule(random_.draw_duration(0s, max_delay), [=, this, &entry] {
+      audience_.join_channel(entry, channel_index, replaces_viewer);
     });
   }
 
@@ -168,22 +170,13 @@ class Simulation {
 
   void start_viewers() {
     report_progress("joining");
-    std::vector<std::vector<std::uint32_t>> counts(
-        fleet_.get_cabinet_count(), std::vector<std::uint32_t>(cumulative_weights_.size()));
-    for (std::uint64_t index = 0; index < options_.viewer_count; ++index) {
-      ++counts[index % counts.size()][draw_channel_index()];
-    }
-    for (std::size_t cabinet_index = 0; cabinet_index < counts.size(); ++cabinet_index) {
-      for (std::size_t index = 0; index < cumulative_weights_.size(); ++index) {
-        for (std::uint32_t count = counts[cabinet_index][index]; count > 0;) {
-          const std::uint32_t cohort_size = std::min(count, options_.cohort_size);
-          schedule_join(*fleet_.get_shards()[cabinet_index], index, cohort_size,
-                        std::chrono::seconds(options_.ramp_s));
-          count -= cohort_size;
-        }
+    std::uint64_t joined_count = 0;
+    for (int second = 1; second <= options_.ramp_s; ++second) {
+      for (; joined_count < options_.viewer_count * second / options_.ramp_s; ++joined_count) {
+        schedule_join(draw_channel_index(), /*replaces_viewer=*/false, 1s);
       }
+      fleet_.run_for(1s);
     }
-    fleet_.run_for(std::chrono::seconds(options_.ramp_s));
     report_progress("settling");
     run_with_churn(kSettlingDuration);
   }
@@ -193,24 +186,52 @@ class Simulation {
     const auto join_count = static_cast<std::size_t>(static_cast<double>(options_.viewer_count) *
                                                      to_seconds(duration) / kMeanSessionSeconds);
     for (std::size_t index = 0; index < join_count; ++index) {
-      Shard& home = draw_cabinet();
-      schedule_join(home, draw_channel_index(), 0, duration);
+      schedule_join(draw_channel_index(), /*replaces_viewer=*/true, duration);
     }
     fleet_.run_for(duration);
   }
 
+  // Returns the rates of the running nodes, without their messages' overhead.
+  [[nodiscard]] Json summarize_egress() const {
+    std::vector<double> viewer_gbps = audience_.list_egress_bps();
+    std::vector<double> total_gbps;
+    for (const auto& shard : fleet_.get_shards()) {
+      if (shard->is_lost()) continue;
+      for (const NodeHost* node : shard->get_nodes()) {
+        constexpr double kScale = kBitrateDivisor / 1e9;
+        const double pushed_bps = meter_.get_pushed_bps(node->get_address(), bitrates_bps_);
+        double& viewer_rate = viewer_gbps[total_gbps.size()];
+        total_gbps.push_back(kScale * (viewer_rate + pushed_bps));
+        viewer_rate *= kScale;
+      }
+    }
+    const double mean_gbps =
+        std::reduce(total_gbps.begin(), total_gbps.end()) / static_cast<double>(total_gbps.size());
+    return {{"viewer_gbps", summarize_values(viewer_gbps)},
+            {"egress_gbps", summarize_values(total_gbps)},
+            {"busiest_egress_over_mean",
+             std::round(100 * std::ranges::max(total_gbps) / mean_gbps) / 100}};
+  }
+
   Json summarize_phase() {
     const Audience::Totals totals = audience_.take_totals();
-    require(totals.viewer_count == options_.viewer_count && totals.refusal_count == 0, "P15",
-            "viewer_count={}, refusal_count={}, expected {} viewers", totals.viewer_count,
+    const double capacity_mbps =
+        1e3 * options_.uplink_gbps * static_cast<double>(audience_.list_egress_bps().size());
+    const double utilization =
+        kMeanViewerMbps * static_cast<double>(options_.viewer_count) / capacity_mbps;
+    require(utilization >= kMaxUnrefusedUtilization ||
+                (totals.viewer_count == options_.viewer_count && totals.refusal_count == 0),
+            "P15", "viewer_count={}, refusal_count={}, expected {} viewers", totals.viewer_count,
             totals.refusal_count, options_.viewer_count);
     require(totals.max_wait <= kMaxWait, "P9", "a viewer waited {:.3f} s for a segment",
             to_seconds(totals.max_wait));
     Json report = {{"viewers", totals.viewer_count},
                    {"viewers_served_in_other_cabinet", totals.remote_viewer_count},
+                   {"viewers_stepped_down", totals.stepped_down_viewer_count},
+                   {"refusals", totals.refusal_count},
                    {"followers", totals.follower_count},
-                   {"viewer_gbps", summarize_values(audience_.list_egress(kBitrateDivisor / 1e9))},
                    {"max_segment_interval_s", to_seconds(totals.max_wait)}};
+    report.update(summarize_egress());
     report.update(meter_.create_report());
     meter_.reset();
     return report;
@@ -228,12 +249,8 @@ class Simulation {
       if (!publishers_[index].get_shard().is_lost()) continue;
       publishers_.emplace_back(draw_cabinet(), publishers_[index].get_session());
     }
-    for (auto [channel_index, count] : audience_.count_viewers(kLostCabinetIndex)) {
-      while (count > 0) {
-        const std::uint32_t cohort_size = std::min(count, options_.cohort_size);
-        schedule_join(draw_cabinet(), channel_index, cohort_size, 1s);
-        count -= cohort_size;
-      }
+    for (const std::size_t channel_index : audience_.list_watched_channels(kLostCabinetIndex)) {
+      schedule_join(channel_index, /*replaces_viewer=*/false, 1s);
     }
   }
 
@@ -288,6 +305,8 @@ class Simulation {
   }
 
   const Options& options_;
+  std::vector<std::uint64_t> bitrates_bps_{kSourceBps, kSourceBps / 2, kSourceBps / 4,
+                                           kSourceBps / 8};
   Scenario scenario_;
   Random random_;
   Fleet fleet_;

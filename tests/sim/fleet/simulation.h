@@ -13,11 +13,9 @@ struct Options {
   std::uint64_t viewer_count = 0;
   std::uint64_t seed = 1;
   unsigned thread_count = 1;
-  std::size_t region_count = 0;     // 0 gives the nodes no region.
-  std::uint32_t cohort_size = 100;  // The most viewers that share a join.
-  int ramp_s = 8;                   // In which they join.
-  // Before scaling. A cohort reserves bandwidth for one viewer, so it would overrun a real uplink.
-  double uplink_gbps = 100;
+  std::size_t region_count = 0;  // 0 gives the nodes no region.
+  int ramp_s = 30;               // In which the viewers join.
+  double uplink_gbps = 10;  // Before scaling. A node's share of the full audience fills 80% of it.
   bool loses_cabinet = true;
   // Returns the heap bytes that the calling thread has freed so far. Empty omits the memory
   // figures.

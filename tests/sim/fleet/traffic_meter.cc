@@ -60,6 +60,15 @@ Json TrafficMeter::create_report() const {
           {"controller", summarize_processes(node_count, senders_.size())}};
 }
 
+double TrafficMeter::get_pushed_bps(Address address,
+                                    const std::vector<std::uint64_t>& bitrates_bps) const {
+  std::uint64_t total_bps = 0;
+  for (const auto& [receiver, log_id] : senders_[address].pushed_logs) {
+    if (receiver != address) total_bps += bitrates_bps.at(log_id.number - kSourceLog);
+  }
+  return static_cast<double>(total_bps);
+}
+
 Json TrafficMeter::summarize_processes(std::size_t begin, std::size_t end) const {
   const double duration_s = to_seconds(fleet_.get_time() - start_time_);
   std::map<std::string, std::vector<double>> samples;

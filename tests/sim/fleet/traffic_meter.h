@@ -24,6 +24,11 @@ class TrafficMeter {
   // Returns the rates since the last reset, per node and per controller outside lost cabinets.
   [[nodiscard]] nlohmann::ordered_json create_report() const;
 
+  // Returns the bits per second of the renditions that the node has pushed since the last reset.
+  // `bitrates_bps` has one element per rendition.
+  [[nodiscard]] double get_pushed_bps(Address address,
+                                      const std::vector<std::uint64_t>& bitrates_bps) const;
+
  private:
   struct Sender {
     std::vector<std::uint32_t> message_counts;  // By the destination's address.
