@@ -1,6 +1,7 @@
 """The two cores of a node: their ports, priorities and metrics, and what must reach both."""
 
 import contextlib
+import functools
 import os
 import re
 import signal
@@ -8,7 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from support.viewer import fetch_definitive, fetch_url, get_live_url
+from support.viewer import fetch_definitive, fetch_public_route, fetch_url, get_live_url
 from support.waiting import wait_until
 
 DAY_S = 86400
@@ -37,9 +38,12 @@ def test_broadcast_needs_no_delivery_port_and_viewers_catch_up(cluster, stream):
     broadcaster = stream.start_broadcaster()
     stream.wait_for_progress()
     node = cluster.nodes[0]
+    fetch_readiness = functools.partial(fetch_public_route, node, "/readyz")
     with drop_delivery_packets():
         assert fetch_url(get_live_url(node, "final/720p/playlist.m3u8")).status in (503, None)
         broadcaster.wait_for_acknowledgements(20)
+        wait_until(lambda: b"delivery_port=7200" in fetch_readiness().body, "a readiness error")
+    wait_until(lambda: fetch_readiness().status == 200, "readiness")
     stream.wait_for_progress()
     assert read_metric(cluster, node, "vmesh_subscribed_renditions") >= 1
     broadcaster.finish()

@@ -116,6 +116,7 @@ struct DeliveryStatus {
   std::map<ChannelId, std::map<LogNumber, std::uint32_t>> audiences;
   pb::NodeReport report;                     // The delivery core's fields.
   MonotonicTime client_time = kDistantPast;  // Of the last request of a viewer or a peer.
+  bool is_port_silent = false;               // See PortMonitor.
 };
 
 using DeliveryRequest =

@@ -7,6 +7,7 @@
 #include "delivery/delivery_service.h"
 #include "node/config_exchange.h"
 #include "node/lookup_forwarder.h"
+#include "node/port_monitor.h"
 #include "node/replica_mirror.h"
 #include "runtime/busy_tick.h"
 
@@ -25,6 +26,11 @@ constexpr Duration kDirectoryReleaseInterval = 5s;
 constexpr Duration kConfigForwardInterval = 40ms;
 constexpr std::size_t kMaxWaitingConfigCount = 256;
 
+bool is_channel_message(const Effect& effect) {
+  const auto* send = std::get_if<SendMessage>(&effect);
+  return send != nullptr && send->message.channel_id() != 0;
+}
+
 }  // namespace
 
 // Owns the state machines, and routes each input to the one that it concerns.
@@ -39,6 +45,7 @@ class DeliveryCore::Services {
         Overloaded{[&](Tick&) { handle_tick(); },
                    [&](PeerMessage& peer) {
                      context_.update_saturation();
+                     port_monitor_.handle_message(peer.source, peer.message);
                      handle_message(peer.source, std::move(peer.message));
                    },
                    [&](PeerHandshakeStarted& start) { context_.record_handshake(start.peer); },
@@ -87,8 +94,10 @@ class DeliveryCore::Services {
     std::vector<Effect> effects = context_.drain_effects([this](pb::Message message) {
       handle_message(context_.get_node_id(), std::move(message));
     });
+    if (std::ranges::any_of(effects, is_channel_message)) port_monitor_.record_send();
     if (status_throttle_.try_acquire(context_.get_time(), kStatusInterval)) {
-      DeliveryStatus status{.client_time = client_time_};
+      DeliveryStatus status{.client_time = client_time_,
+                            .is_port_silent = port_monitor_.is_silent()};
       mirror_.fill_status(status);
       delivery_.fill_report(status.report);
       requests_.push_status(std::move(status));
@@ -116,11 +125,13 @@ class DeliveryCore::Services {
 
   void handle_message(const NodeId& source, pb::Message message) {
     if (message.has_config()) return forward_config(std::move(message));
-    if (message.channel_id() != 0 && !config_exchange_.handle_message(source, message)) return;
-    if (!message.has_delivery()) return;
+    if (message.channel_id() == 0 || !config_exchange_.handle_message(source, message) ||
+        !message.has_delivery()) {
+      return;
+    }
     const ChannelId channel_id = message.channel_id();
-    if (channel_id != 0) client_time_ = context_.get_time();
-    if (channel_id == 0 || !message.delivery().to_origin() || mirror_.use_channel(channel_id)) {
+    client_time_ = context_.get_time();
+    if (!message.delivery().to_origin() || mirror_.use_channel(channel_id)) {
       return delivery_.handle_message(source, std::move(message));
     }
     mirror_.start_mirror(channel_id, [this, source, message = std::move(message)] {
@@ -168,6 +179,7 @@ class DeliveryCore::Services {
   ReplicaMirror mirror_{context_, requests_};
   LookupForwarder lookups_{context_, requests_};
   delivery::DeliveryService delivery_{context_, lookups_, mirror_};
+  PortMonitor port_monitor_{context_};
   ConfigExchange config_exchange_{context_};
   std::set<std::pair<ChannelId, std::uint64_t>> forwarded_configs_;  // With their versions.
   MonotonicTime client_time_ = kDistantPast;

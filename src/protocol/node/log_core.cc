@@ -4,6 +4,7 @@
 
 #include "control/agent.h"
 #include "core/channel.h"
+#include "core/delivery_port.h"
 #include "core/ingest_protocol.h"
 #include "core/overloaded.h"
 #include "ingest/ingest_service.h"
@@ -111,6 +112,14 @@ class LogCore::Services {
       return Error("isolated",
                    "most cabinets do not answer: the node is cut off, or its id is revoked");
     }
+    if (publisher_.is_receiver_stalled()) {
+      return Error("delivery_unavailable", "the delivery core has not run for 10 s");
+    }
+    if (is_delivery_port_silent_) {
+      return Error("delivery_unavailable",
+                   "no node answers on delivery_port={}; open that UDP port between all nodes",
+                   get_delivery_port(context_.get_settings().self));
+    }
     if (const std::optional<ChannelId> channel_id = replicas_.find_reconciling_channel()) {
       return Error("reconciling", "the replica of channel_id={:016x} waits for its peers",
                    *channel_id);
@@ -170,6 +179,7 @@ class LogCore::Services {
                      publisher_.record_status();
                      exporter_.handle_status(status);
                      drain_.record_client_activity(status.client_time);
+                     is_delivery_port_silent_ = status.is_port_silent;
                      delivery_report_ = std::move(status.report);
                    }},
         request);
@@ -326,6 +336,7 @@ class LogCore::Services {
   ingest::IngestService ingest_{context_, agent_};
   ReplicaExporter exporter_{context_, replicas_, publisher_};
   pb::NodeReport delivery_report_;
+  bool is_delivery_port_silent_ = false;
   ChannelStatusService channel_status_{context_, agent_};
   ConfigExchange config_exchange_{context_};
   DrainMonitor drain_{context_};

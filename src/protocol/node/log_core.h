@@ -46,7 +46,7 @@ class LogCore {
   // True if a controller has answered in the last seconds.
   [[nodiscard]] bool has_controller() const;
   // Returns why clients should avoid the node, and no node of another cabinet may restart:
-  // "not_ready", "draining" or "reconciling".
+  // "not_ready", "draining", "isolated", "delivery_unavailable" or "reconciling".
   [[nodiscard]] std::optional<Error> find_readiness_error() const;
   // True once a StopRequest has been carried out.
   [[nodiscard]] bool can_exit() const;
