@@ -53,13 +53,12 @@ TEST_F(ProcessTest, HandlesReadableSocketsBeforeLateTick) {
   sender.transport.update_peer(receiver.info);
   sender.transport.send("b", Lane::kStream, net::create_numbered_message(0));
   ASSERT_TRUE(net::run_until(process.get_io_context(), [&] { return !receiver.numbers.empty(); }));
-  // Expires just before the tick, so the event loop has already polled when the stall begins.
-  boost::asio::steady_timer stall_timer(process.get_io_context(), kDistantPast);
-  stall_timer.async_wait([&](boost::system::error_code) {
-    sender.transport.send("b", Lane::kDatagram, net::create_numbered_message(1));
+  // The tick's timer becomes readable before the socket, so the event loop reaches it first.
+  boost::asio::post(process.get_io_context(), [&] {
+    process.schedule_tick(kDistantPast);
     std::this_thread::sleep_for(50ms);
+    sender.transport.send("b", Lane::kDatagram, net::create_numbered_message(1));
   });
-  process.schedule_tick(MonotonicClock::now());
   process.run([&] {
     EXPECT_THAT(receiver.numbers, testing::Contains(1));
     process.stop();
