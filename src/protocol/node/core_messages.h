@@ -85,9 +85,13 @@ struct HeartbeatObserved {
 
 struct StopBegun {};
 
+struct ProtocolLevelRaised {
+  std::uint32_t level = 0;
+};
+
 using LogUpdate =
     std::variant<DirectoryUpdate, ReplicaState, LiveEdgeAdvanced, ChunksCommitted, MirrorExpired,
-                 ReadResponse, LookupResponse, HeartbeatObserved, StopBegun>;
+                 ReadResponse, LookupResponse, HeartbeatObserved, StopBegun, ProtocolLevelRaised>;
 // The changes of one input of the log core. Read barriers require that the delivery core handles a
 // batch before any input that it takes after the log core's next input has begun.
 using LogUpdates = CoreBatch<LogUpdate>;

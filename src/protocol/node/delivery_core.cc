@@ -113,6 +113,9 @@ class DeliveryCore::Services {
                      delivery_.handle_heartbeat(heartbeat.source, heartbeat.time,
                                                 heartbeat.has_release);
                    },
+                   [&](ProtocolLevelRaised& raised) {
+                     context_.get_directory().raise_protocol_level(raised.level);
+                   },
                    [&](StopBegun&) { context_.begin_stop(); },
                    [&](auto& change) { mirror_.apply_update(std::move(change)); }},
         update);

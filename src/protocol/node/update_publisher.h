@@ -20,7 +20,11 @@ class UpdatePublisher {
 
   void publish_urgently(LogUpdate update) { updates_.add_urgent(std::move(update)); }
   void publish_lazily(LogUpdate update) { updates_.messages.push_back(std::move(update)); }
-  [[nodiscard]] LogUpdates take_updates() { return std::exchange(updates_, {}); }
+  [[nodiscard]] LogUpdates take_updates() {
+    const std::uint32_t level = context_.get_directory().get_protocol_level();
+    if (std::exchange(protocol_level_, level) != level) publish_lazily(ProtocolLevelRaised{level});
+    return std::exchange(updates_, {});
+  }
 
   void record_status() { status_time_ = context_.get_time(); }
   // While true, callers publish no media and no heartbeats, which bounds the queue.
@@ -34,6 +38,7 @@ class UpdatePublisher {
   Context& context_;
   LogUpdates updates_;
   MonotonicTime status_time_;
+  std::uint32_t protocol_level_ = 0;  // As published.
 };
 
 }  // namespace vmesh::node
