@@ -213,6 +213,15 @@ TEST(LinkTest, JoinsSmallMessagesAndThenSendsNothing) {
   EXPECT_EQ(path.ends[1].sent_count, 1);
 }
 
+TEST(LinkTest, DatagramSharesTheLastPacketOfAShortMessage) {
+  TestPath path;
+  path.send_message(Lane::kDatagram, "heartbeat");
+  path.send_message(Lane::kStream, std::string(2 * kShardSize + 100, 'x'));
+  path.run_for(16ms);
+  EXPECT_EQ(take_sizes(path).size(), 2);
+  EXPECT_EQ(path.ends[0].sent_count, 3);
+}
+
 TEST(LinkTest, AddsParityOnlyToALossyLink) {
   TestPath clean_path;
   EXPECT_LT(run_live_stream(clean_path, 10s).overhead_ratio, 0.11);

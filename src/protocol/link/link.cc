@@ -11,6 +11,7 @@ namespace {
 // A datagram waits only for a handshake.
 constexpr std::size_t kMaxDatagramCount = 256;
 constexpr Duration kMaxDatagramAge = 1s;
+constexpr std::size_t kMaxDatagramDeferral = 6;  // In packets that are due at the same time.
 // A message that has not begun by then is dropped: its sender has repeated or abandoned it.
 constexpr Duration kMaxStreamAge = 3s;
 constexpr Duration kMaxBulkAge = 10s;
@@ -143,9 +144,11 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
   SentPacket sent{.send_time = now, .has_levels = !has_delivered_levels_};
   if (sent.has_levels) append_levels(packet, group_.levels);
   const std::size_t empty_size = packet.size();
-  while (!datagrams_.empty() && try_append_datagram(packet, datagrams_.front().bytes)) {
-    datagrams_.pop_front();
-  }
+  // A datagram goes first, unless it might share the last of a few packets.
+  const bool defers_datagrams = !datagrams_.empty() &&
+                                get_unsent_bytes() <= kMaxDatagramDeferral * kShardSize &&
+                                datagrams_.front().deferral_count++ < kMaxDatagramDeferral;
+  if (!defers_datagrams) write_datagrams(packet);
   const bool is_clean = !estimator_.has_recent_loss();
   const bool uses_wide_shards = path_mtu_.passes_wide_packets() && !sent.has_levels;
   // No datagram depends on the path's MTU.
@@ -158,6 +161,7 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
     sent.shards = std::move(draft.shards);
     if (!sent.shards.empty()) path_mtu_.record_shard_packet();
   }
+  if (defers_datagrams) write_datagrams(packet);
   if (get_probe_time() <= now && packet.size() <= kBasePacketSize) {
     last_probe_time_ = now;
     reserved_probe_time_ = group_.probe_time =
@@ -184,10 +188,19 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
   return true;
 }
 
+void Link::write_datagrams(std::string& packet) {
+  while (!datagrams_.empty() && try_append_datagram(packet, datagrams_.front().bytes)) {
+    datagrams_.pop_front();
+  }
+}
+
+std::size_t Link::get_unsent_bytes() const {
+  return senders_[0].get_unsent_bytes() + senders_[1].get_unsent_bytes();
+}
+
 AckUrgency Link::write_shards(PacketDraft& draft, MonotonicTime now) {
   // Parity would add to a queue, and a backlog leaves time for retransmissions.
-  const auto backlog =
-      static_cast<double>(senders_[0].get_unsent_bytes() + senders_[1].get_unsent_bytes());
+  const auto backlog = static_cast<double>(get_unsent_bytes());
   const bool has_backlog = backlog > get_send_rate() * to_seconds(estimator_.get_round_trip());
   const bool is_congested = rate_controller_.is_congested();
   const bool adds_redundancy = estimator_.has_recent_loss() && !is_stressed(now);

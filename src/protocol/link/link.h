@@ -77,6 +77,7 @@ class Link final : private LossDetector::Listener {
   struct Datagram {
     std::string bytes;
     MonotonicTime queue_time;
+    std::size_t deferral_count = 0;
   };
 
   void handle_delivery(const SentPacket& packet) override;
@@ -84,6 +85,8 @@ class Link final : private LossDetector::Listener {
   void handle_ack(const AckFrame& ack, MonotonicTime arrival_time);
   void reset_peer_state();
   void check_levels(ProtocolLevelRange peer_levels) const;
+  void write_datagrams(std::string& packet);
+  [[nodiscard]] std::size_t get_unsent_bytes() const;
   // Returns the urgency of the packet.
   AckUrgency write_shards(PacketDraft& draft, MonotonicTime now);
   // MonotonicTime::max() if there is no shard that only time holds back. Disregards the pacer.
