@@ -25,7 +25,7 @@ On a synthetic history of that size, with three faults, `check` takes **177 s an
 - **Columns.** Sorted by node, rendition and number, an event's time is a difference near 2,000 ms, and takes 1.8 bytes after LZMA.
 - **Viewers' bodies.** Hashes do not compress: 60,000 of them would take 480 KB per host. One CRC per run of successive segments takes 8 KB, and covers every channel. A mismatch names the run, not the segment.
 - **My wrong guess** was that viewers would dominate. On real hosts `segment_cached` did, with 133 KB, since the sample of 150 channels was half of that run's channels, at each of ten nodes. Failures followed with 50 KB.
-  Now a host keeps its first copy for 60 channels, and three failures per kind and second.
+  Now a host keeps its first copy for 60 channels, and three failures per kind and second. The next real run, which did not collapse, had 80 to 96 KB.
 
 ## Clocks
 
@@ -36,6 +36,12 @@ P1 then allowed 16 ms on real hosts, instead of a fixed 50 ms, which with a 30 m
 
 My first version had every host ask the cluster for the role, so that hosts shared nothing but time. It passed on 14 loopback hosts. **On 26 real hosts, 12 of 24 servers got no answer**: all asked one node of a collapsed cluster, over TLS, within 1.4 s.
 A fault test must not depend on the health of the system under test. Now the first generator resolves the role once, from its last poll if nothing answers, and the others read a bitmap of the processes. The kind and the time still come from each host's own scenario.
+
+## A late generator that was not late
+
+The second run on real hosts was invalid: the viewers' timers ran 51 ms late at p99, against a limit of 30. The obvious cause was that viewers share their hosts with the nodes. The histogram said otherwise: p90 was under 1 ms on seven of eight hosts,
+and the tail was flat up to 190 to 350 ms and held about 1.3% of 370,000 samples. That is one sample per viewer: at `duration_s` all 4,900 sessions of a process end, and their sockets close one after another. Viewers' timers now count only before that instant.
+The nodes still see all connections close at once, and the examples of that run's 201 P14 reports are segments that were due just then.
 
 ## The failover delay and relays
 

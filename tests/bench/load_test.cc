@@ -94,6 +94,23 @@ TEST(PlaylistTest, ResolvesAbsoluteAndRelativeVariants) {
   EXPECT_FALSE(steering_url);
 }
 
+TEST(EventLoopTest, OmitsTimersFromTheLatenessOnlyAfterItsEnd) {
+  const std::chrono::duration<double> now = std::chrono::steady_clock::now().time_since_epoch();
+  EventLoop loop(now.count(), 1);
+  loop.end_lateness_at(1e6);
+  Timer timer(loop, [] {});
+  const auto fire_timer = [&] {
+    timer.schedule_after(0);
+    while (timer.is_linked()) loop.run_until(loop.get_time() + 0.001);
+  };
+  fire_timer();
+  const auto buckets = loop.get_lateness().get_buckets();
+  EXPECT_FALSE(buckets.empty());
+  loop.end_lateness_at(0);
+  fire_timer();
+  EXPECT_EQ(loop.get_lateness().get_buckets(), buckets);
+}
+
 TEST(SteeringTest, OrdersListedAndClonedPathwaysByPriority) {
   const auto [listed, steering_url] = parse_multivariant_playlist(
       "#EXTM3U\n#EXT-X-CONTENT-STEERING:SERVER-URI=\"steering.json?listed=a.b\",PATHWAY-ID=\"a\"\n"

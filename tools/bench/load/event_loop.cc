@@ -65,7 +65,9 @@ void EventLoop::fire_timers() {
   while (!timers_.empty() && timers_.begin()->deadline_ <= batch_time) {
     Timer& timer = *timers_.begin();
     timer.unlink();
-    if (timer.deadline_ >= 0) lateness_.add_sample(get_time() - timer.deadline_);
+    if (timer.deadline_ >= 0 && timer.deadline_ < lateness_end_time_) {
+      lateness_.add_sample(get_time() - timer.deadline_);
+    }
     timer.handler_();
   }
 }

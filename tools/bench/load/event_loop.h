@@ -75,6 +75,8 @@ class EventLoop {
                      EventHandler& handler) const;
 
   [[nodiscard]] const Histogram& get_lateness() const { return lateness_; }
+  // Timers that are due at `time` or later do not count in the lateness.
+  void end_lateness_at(Seconds time) { lateness_end_time_ = time; }
   [[nodiscard]] std::mt19937_64& get_random() { return random_; }
   [[nodiscard]] double draw_uniform(double low, double high);
   [[nodiscard]] std::size_t draw_index(std::size_t count) { return random_() % count; }
@@ -87,6 +89,7 @@ class EventLoop {
   std::chrono::steady_clock::time_point start_time_;
   boost::intrusive::multiset<Timer, boost::intrusive::constant_time_size<false>> timers_;
   Histogram lateness_;
+  Seconds lateness_end_time_ = kNever;
   std::mt19937_64 random_;
   HostHealth host_health_;
 };

@@ -101,6 +101,8 @@ void raise_descriptor_limit() {
 
 void run_plan(const Plan& plan) {
   EventLoop loop(plan.start_monotonic_s, plan.seed);
+  // All viewers leave at that instant, and no measure depends on how soon their sockets close.
+  if (!plan.audiences.empty()) loop.end_lateness_at(plan.duration_s);
   History history(loop, plan);
   {
     const Context context{plan, loop, history};
