@@ -17,6 +17,10 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration kProbeTimeout = 600ms;
+// A timeout closes its connection, and the handshakes of many controllers would keep etcd too slow
+// for the next probe. So the timeout doubles after this many more failures than successes.
+constexpr int kFailuresPerDoubling = 2;
+constexpr int kMaxDoublingCount = 3;
 constexpr Duration kWriteTimeout = 2s;
 constexpr Duration kRangeTimeout = 5s;
 // Between one and two intervals of history remain: a minute of the highest write rate, in which a
@@ -163,20 +167,22 @@ void EtcdClient::call_method(const net::HttpAddress& endpoint, std::string_view 
 }
 
 void EtcdClient::read_revision_at(const net::HttpAddress& endpoint, Callback callback) {
-  call_method(endpoint, "kv/range", {{"key", encode_key(kEraKey)}}, kProbeTimeout,
-              std::move(callback));
+  call_method(endpoint, "kv/range", {{"key", encode_key(kEraKey)}},
+              kProbeTimeout * (1 << failure_count_ / kFailuresPerDoubling), std::move(callback));
 }
 
 void EtcdClient::read_revision(Callback callback) {
-  read_revision_at(selected_endpoint_,
-                   [this, callback = std::move(callback)](const Response& response) {
-                     if (response.error.empty()) {
-                       store_id_ = get_header_field(response.body, "cluster_id");
-                     } else {
-                       select_endpoint();
-                     }
-                     callback(response);
-                   });
+  read_revision_at(
+      selected_endpoint_, [this, callback = std::move(callback)](const Response& response) {
+        if (response.error.empty()) {
+          store_id_ = get_header_field(response.body, "cluster_id");
+          failure_count_ = std::max(0, failure_count_ - 1);
+        } else {
+          failure_count_ = std::min(failure_count_ + 1, kFailuresPerDoubling * kMaxDoublingCount);
+          select_endpoint();
+        }
+        callback(response);
+      });
 }
 
 void EtcdClient::select_endpoint() {

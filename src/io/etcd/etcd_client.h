@@ -79,6 +79,7 @@ class EtcdClient {
   std::vector<net::HttpAddress> endpoints_;
   net::HttpAddress selected_endpoint_;
   std::size_t probe_count_ = 0;  // Unanswered probes of select_endpoint.
+  int failure_count_ = 0;        // Of read_revision.
   bool is_selecting_ = false;
   StoreId store_id_ = 0;  // Of the last answer of selected_endpoint_.
   Watch watch_;           // At selected_endpoint_.
