@@ -17,6 +17,8 @@ namespace {
 using Kind = ControlRequest::Kind;
 
 constexpr std::size_t kMaxAdminConnectionCount = 2048;
+// A controller of a large fleet gets hundreds of small messages a second, none of them urgent.
+constexpr Duration kBatchInterval = 8ms;
 constexpr Duration kStoreWarningInterval = 10s;
 
 }  // namespace
@@ -24,7 +26,7 @@ constexpr Duration kStoreWarningInterval = 10s;
 ControllerServer::ControllerServer(ControllerConfig config)
     : config_(std::move(config)),
       credentials_(node::load_credentials(config_.process, security::Role::kController)),
-      process_(node::check_data_directory(config_.process, {})),
+      process_(node::check_data_directory(config_.process, {}), "main", kBatchInterval),
       core_(config_.settings, generate_seed(), MonotonicClock::now()),
       tombstone_file_(config_.process.data_directory, core_.get_tombstones(),
                       [this](const Event& event) { process_.report_event(event); }),

@@ -50,12 +50,13 @@ storage::File lock_data_directory(const std::filesystem::path& path) {
 
 }  // namespace
 
-Process::Process(const ProcessConfig& config, std::string thread_name)
+Process::Process(const ProcessConfig& config, std::string thread_name, Duration batch_interval)
     : config_(config),
       pid_file_(create_pid_file(config.pid_file)),
       data_directory_lock_(lock_data_directory(config.data_directory)),
       event_log_(config.self.id(), config.log_file, config.log_level),
       thread_times_(std::move(thread_name)),
+      loop_(batch_interval),
       revocations_(get_io_context(), config.data_directory,
                    std::bind_front(&Process::report_event, this)),
       signals_(get_io_context(), SIGINT, SIGTERM, SIGHUP) {

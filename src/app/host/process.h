@@ -29,8 +29,9 @@ class Process {
  public:
   // Creates the data directory if it is missing, raises RLIMIT_NOFILE and ignores SIGPIPE and
   // SIGXFSZ. Throws Error if another process holds the pid file or the data directory.
-  // `thread_name` labels the CPU time of the main thread.
-  explicit Process(const ProcessConfig& config, std::string thread_name = "main");
+  // `thread_name` labels the CPU time of the main thread. See EventLoop for `batch_interval`.
+  explicit Process(const ProcessConfig& config, std::string thread_name = "main",
+                   Duration batch_interval = {});
 
   [[nodiscard]] boost::asio::io_context& get_io_context() { return loop_.get_io_context(); }
   [[nodiscard]] Metrics& get_metrics() { return metrics_; }

@@ -10,6 +10,7 @@ namespace vmesh::control {
 namespace {
 
 constexpr Duration kSummaryInterval = 500ms;
+constexpr Duration kUrgentIntervalPerController = 5ms;
 constexpr Duration kControllerTimeout = 2s;
 // Well below kControllerTimeout, so that no summary vouches for a controller that has failed.
 constexpr Duration kRecentSummaryAge = 1s;
@@ -50,9 +51,14 @@ void FleetMonitor::detect_pause() {
 }
 
 void FleetMonitor::handle_tick() {
-  if (summary_throttle_.try_acquire(context_.get_time(), kSummaryInterval)) {
+  count_cabinets();
+  // While a large fleet starts, every tick has such a node, and each summary goes to all.
+  const Duration urgent_interval = std::min<Duration>(
+      kSummaryInterval, kUrgentIntervalPerController * mirror_.get_controllers().size());
+  if (summary_throttle_.try_acquire(context_.get_time(),
+                                    is_summary_urgent_ ? urgent_interval : kSummaryInterval)) {
+    is_summary_urgent_ = false;
     summary_time_ = context_.get_time();
-    count_cabinets();
     send_summary();
   }
   if (!hears_majority_) observation_start_time_ = context_.get_time();
@@ -83,6 +89,10 @@ void FleetMonitor::handle_report(const NodeId& node_id, const pb::NodeReport& re
   summary.set_process_token(report.process_token());
   summary.set_drained(report.drained());
   summary.set_store_era(report.store_era());
+  // The other controllers learn at the next tick that a node has appeared.
+  if (!direct_ids_.contains(node_id)) {
+    is_summary_urgent_ = true;
+  }
   update_node(summary, context_.get_time())->direct_report_time = context_.get_time();
   direct_ids_.insert(node_id);
 }
@@ -148,8 +158,6 @@ FleetMonitor::NodeState* FleetMonitor::update_node(const pb::NodeSummary& summar
   }
   NodeState& state = entry->second;
   if (report_time < state.report_time) return &state;
-  // The other controllers learn at the next tick that a node has appeared.
-  if (report_time - state.report_time >= kReportTimeout) summary_throttle_.reset();
   if (!state.is_heard || get_disk_state(state.summary) != get_disk_state(summary)) {
     changed_ids_.insert(summary.id());
   }

@@ -151,6 +151,7 @@ class FleetMonitor {
   // Since then, the owners have never stayed the same for kFlapTimeout.
   MonotonicTime first_change_time_;
   Throttle summary_throttle_;
+  bool is_summary_urgent_ = false;
   MonotonicTime summary_time_ = kDistantPast;
 };
 
