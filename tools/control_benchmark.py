@@ -36,6 +36,7 @@ REFERENCE_NETWORK = {
     "topology": {"mtu": 1500, "rtt_ms": 30, "jitter_ms": 10, "loss_pct": 1, "loss_burst_ms": 0},
 }
 PRELOAD_CONCURRENCY = 128
+MAX_STAND_INS_PER_PROCESS = 600
 WAIT_TIMEOUT_S = 180
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
@@ -190,9 +191,11 @@ def main() -> None:
         set_loopback_mtu(REFERENCE_NETWORK)
         sizes = ["--cabinets", options.cabinets, "--nodes-per-cabinet", options.nodes_per_cabinet]
         cluster.run_command("cluster", "up", *sizes)
-        if options.stand_ins:
-            slots = [str(options.nodes_per_cabinet), str(options.stand_ins)]
-            argv = [str(options.build / "vmesh-stand-ins"), str(cluster.directory), *slots]
+        # Each stand-in needs about ten descriptors.
+        step = max(1, MAX_STAND_INS_PER_PROCESS // options.cabinets)
+        for first in range(0, options.stand_ins, step):
+            slots = [options.nodes_per_cabinet + first, min(step, options.stand_ins - first)]
+            argv = list(map(str, [options.build / "vmesh-stand-ins", cluster.directory, *slots]))
             stack.enter_context(subprocess.Popen(argv, stdin=subprocess.PIPE))
         asyncio.run(run_phases(cluster, options))
 
