@@ -37,7 +37,7 @@ Not measured: a flood of relayed bytes instead of requests. An idle delivery thr
 | **`Origin` on the delivery core, voting from a mirror** | Chosen. The log core's work for a watched channel is one copy of each live edge and chunk, whatever the audience |
 
 Only the last was built. A vote must wait for the records that the replica has accepted and that change a playlist. The log core knows of such a record one disk sync before its acknowledgement leaves.
-So it publishes the record's index then, without a wakeup, and the delivery core empties its queue before every input. That order replaces the request. The simulator's defect `unconfirmed_live_edge` omits the index.
+So it publishes the record's index then, without a wakeup, and the delivery core empties its queue before every input. That order replaces the request. The simulator's defect `unconfirmed_live_edge` omits the index, and 45 of 300 seeds then violate P8 or P3.
 
 Three traps:
 
