@@ -25,6 +25,13 @@ constexpr Duration kMaxAttemptTimeout = 3s;
 // queued.
 constexpr Duration kLocalSourceTimeout = 2500ms;
 
+// False for a source without a subscription that has acknowledged no packet since `request_time`.
+// The lost replicas of an archive are such sources, and would otherwise exhaust the retry budget.
+bool may_have_request(const Context& context, const Upstream::Link& link,
+                      MonotonicTime request_time) {
+  return link.is_enabled || context.get_link(link.source.node_id).last_ack_time >= request_time;
+}
+
 }  // namespace
 
 bool SegmentFetcher::start_fetch(MediaId media_id, bool is_live) {
@@ -85,6 +92,7 @@ void SegmentFetcher::send_due_requests() {
         overdue_push_time_ = now;
       }
       finish_fetch({.media_id = media_id});
+      timer_.request_update();  // A queued fetch may start.
       continue;
     }
     if (!fetch.is_started) {
@@ -129,8 +137,10 @@ bool SegmentFetcher::advance_fetch(MediaId media_id, Fetch& fetch) {
   });
   if (links.empty()) return true;
   const bool is_repeat =
-      is_pending || (media_id <= overdue_push_id_ &&
-                     context_.get_time() - overdue_push_time_ < kOverduePushLifetime);
+      (is_pending &&
+       may_have_request(context_, *upstream_.find_link(fetch.token), fetch.attempt_time)) ||
+      (media_id <= overdue_push_id_ &&
+       context_.get_time() - overdue_push_time_ < kOverduePushLifetime);
   if (is_repeat &&
       !budget_.try_repeat_fetch(estimate_size(media_id), is_pending && fetch.link_was_silent)) {
     std::ignore = timer_.is_due(context_.get_time() + RetryBudget::kPollInterval);
