@@ -7,6 +7,7 @@
 #include <ctime>
 
 #include "encoding/encoder_factory.h"
+#include "runtime/encoder_results.h"
 #include "support/blocking_queue.h"
 
 namespace vmesh::codec {
@@ -16,6 +17,12 @@ constexpr std::uint32_t kOneHourUs = 3'600'000'000;
 
 EncoderJob create_job(std::uint64_t frame_index) {
   return {InputFrame{1, frame_index, 30, 0, "x"}};
+}
+
+std::vector<EncoderJob> create_jobs(std::uint64_t frame_count) {
+  std::vector<EncoderJob> jobs;
+  while (jobs.size() < frame_count) jobs.push_back(create_job(jobs.size()));
+  return jobs;
 }
 
 // Time assertions are lower bounds, so a busy machine cannot fail them.
@@ -31,7 +38,7 @@ class EncoderPoolTest : public testing::Test {
   void run_encoder(EncoderId id, std::uint32_t cpu_us_per_frame, std::uint64_t frame_count) {
     pool_->execute(StartEncoder{id, {"demo", "360p", 8000, cpu_us_per_frame}});
     for (std::uint64_t index = 0; index < frame_count; ++index) {
-      pool_->execute(RunEncoder{id, create_job(index)});
+      pool_->execute(RunEncoder{id, {create_job(index)}});
     }
   }
 
@@ -42,7 +49,7 @@ class EncoderPoolTest : public testing::Test {
   }
 
   test::BlockingQueue<EncoderFinished> results_;
-  std::atomic<int> handler_nice_value_ = 0;
+  std::atomic<int> handler_nice_value_ = -100;
   std::unique_ptr<EncoderPool> pool_;
 };
 
@@ -51,9 +58,56 @@ TEST_F(EncoderPoolTest, ReturnsOutputsOfOneEncoderInOrderAtLowerPriority) {
   run_encoder(1, 10, 50);
   const auto expected_encoder = create_encoder({"demo", "360p", 8000});
   for (std::uint64_t index = 0; index < 50; ++index) {
-    EXPECT_EQ(results_.pop().output.payload, expected_encoder->encode(create_job(index)).payload);
+    EXPECT_EQ(results_.pop().outputs.at(0).payload,
+              expected_encoder->encode(create_job(index)).payload);
   }
   EXPECT_EQ(handler_nice_value_, std::min(getpriority(PRIO_PROCESS, 0) + 10, 19));
+}
+
+TEST_F(EncoderPoolTest, AnswersBatchInOrderAndAtMostOncePerResultDelay) {
+  for (const CostMode mode : {CostMode::kCpu, CostMode::kTimer}) {
+    start_pool({4, mode});
+    run_encoder(1, 100, 0);
+    const MonotonicTime start = MonotonicClock::now();
+    pool_->execute(RunEncoder{1, create_jobs(15)});
+    const auto expected_encoder = create_encoder({"demo", "360p", 8000});
+    int result_count = 0;
+    for (std::uint64_t index = 0; index < 15; ++result_count) {
+      for (const EncoderOutput& output : results_.pop().outputs) {
+        EXPECT_EQ(output.payload, expected_encoder->encode(create_job(index++)).payload);
+      }
+    }
+    EXPECT_LE(result_count, 1 + (MonotonicClock::now() - start) / kMaxEncoderResultDelay);
+  }
+}
+
+TEST_F(EncoderPoolTest, AnswersPartOfSlowBatch) {
+  start_pool({4, CostMode::kTimer});
+  run_encoder(1, 160'000, 0);
+  pool_->execute(RunEncoder{1, create_jobs(15)});
+  EXPECT_LE(results_.pop().outputs.size(), 2);
+}
+
+TEST_F(EncoderPoolTest, ReturnsOutputsThatPrecedeFailedJob) {
+  start_pool({4, CostMode::kTimer});
+  run_encoder(1, 100, 0);
+  pool_->execute(RunEncoder{1, {create_job(0), create_job(1), create_job(7), create_job(8)}});
+  const EncoderFinished result = results_.pop();
+  EXPECT_EQ(result.outputs.size(), 2);
+  EXPECT_THAT(result.error, testing::HasSubstr("frame_index=7"));
+}
+
+TEST_F(EncoderPoolTest, RunsSmallBatchOfSourceAtOnceUnlessHung) {
+  start_pool({});
+  pool_->execute(StartEncoder{1, {"demo", "source"}});
+  pool_->execute(RunEncoder{1, create_jobs(3)});
+  EXPECT_EQ(handler_nice_value_, getpriority(PRIO_PROCESS, 0));
+  EXPECT_EQ(results_.pop().outputs.size(), 3);
+  pool_->set_hung(true);
+  pool_->execute(RunEncoder{1, {create_job(3)}});
+  EXPECT_FALSE(results_.wait_for_value(50ms));
+  pool_->set_hung(false);
+  EXPECT_EQ(results_.pop().outputs.size(), 1);
 }
 
 TEST_F(EncoderPoolTest, BurnsCpuTimePerFrame) {
@@ -110,8 +164,8 @@ TEST_F(EncoderPoolTest, RunsOnlyCheapEncoderUntilStopFreesCore) {
 TEST_F(EncoderPoolTest, ReportsMalformedStateOnceAndRunsNoFurtherJob) {
   start_pool({});
   pool_->execute(StartEncoder{1, {.state = "malformed"}});
-  pool_->execute(RunEncoder{1, create_job(0)});
-  pool_->execute(RunEncoder{1, create_job(1)});
+  pool_->execute(RunEncoder{1, {create_job(0)}});
+  pool_->execute(RunEncoder{1, {create_job(1)}});
   EXPECT_THAT(results_.pop().error, testing::HasSubstr("bad_encoder_state"));
   run_encoder(2, 0, 1);
   EXPECT_EQ(results_.pop().encoder_id, 2);

@@ -676,6 +676,7 @@ TEST_F(BufferedSessionTest, PublisherThatReconnectsWithItsSessionIdFencesItsOldC
   run_event(1s);
   EXPECT_THAT(get_last_reply(old).body, HasSubstr("fenced"));
   EXPECT_EQ(read_log().bitstreams, "mn");
+  advance_time(kBatchDuration);
   EXPECT_EQ(read_log().pictures, create_range(0, picture_count));
 }
 
@@ -683,6 +684,7 @@ TEST_F(BufferedSessionTest, PublisherWaitsIfAClientResumesItsSession) {
   Publisher& old = connect({"d"});
   run_event(1s);
   old.is_sending = false;
+  advance_time(kBatchDuration);
   Publisher& client =
       connect({.node = "y", .role = "", .session_id = read_log().state.session_id()});
   client.first_picture = 0;

@@ -2,6 +2,7 @@
 
 #include "core/overloaded.h"
 #include "encoding/encoder_factory.h"
+#include "runtime/encoder_results.h"
 
 namespace vmesh::sim {
 namespace {
@@ -226,8 +227,13 @@ void NodeHost::execute(const StartEncoder& effect) {
 void NodeHost::execute(RunEncoder& effect) {
   const auto entry = encoders_.find(effect.encoder_id);
   if (entry == encoders_.end()) return;  // An earlier job failed.
-  entry->second.jobs.push_back(std::move(effect.job));
-  if (entry->second.jobs.size() == 1) schedule_encoder_job(effect.encoder_id);
+  auto& jobs = entry->second.jobs;
+  const bool is_idle = jobs.empty();
+  for (codec::EncoderJob& job : effect.jobs) jobs.emplace_back(std::move(job), false);
+  jobs.back().second = true;
+  if (!is_idle) return;
+  entry->second.result_start_time = get_environment().get_time();
+  schedule_encoder_job(effect.encoder_id);
 }
 
 void NodeHost::schedule_encoder_job(EncoderId encoder_id) {
@@ -245,15 +251,25 @@ void NodeHost::finish_encoder_job(EncoderId encoder_id, Duration run_time) {
   const auto entry = encoders_.find(encoder_id);
   if (entry == encoders_.end()) return;
   if (encoder_faults_.hung_count > 0) return schedule_encoder_job(encoder_id);
-  if (encoder_faults_.failing_count > 0) {
-    encoders_.erase(entry);
-    return handle_input(EncoderFinished{.encoder_id = encoder_id, .error = "injected failure"});
-  }
   RunningEncoder& running = entry->second;
-  EncoderFinished result{encoder_id, running.encoder->encode(running.jobs.front()), {}, run_time};
+  running.result.encoder_id = encoder_id;
+  if (encoder_faults_.failing_count > 0) {
+    running.result.error = "injected failure";
+    return handle_input(std::move(encoders_.extract(entry).mapped().result));
+  }
+  running.result.outputs.push_back(running.encoder->encode(running.jobs.front().first));
+  running.result.run_time += run_time;
+  const auto [job, ends_batch] = std::move(running.jobs.front());
   running.jobs.pop_front();
-  if (!running.jobs.empty()) schedule_encoder_job(encoder_id);
-  handle_input(std::move(result));
+  NextJob next_job = NextJob::kNone;
+  if (!running.jobs.empty()) {
+    next_job = ends_batch ? NextJob::kNextBatch : NextJob::kSameBatch;
+    schedule_encoder_job(encoder_id);
+  }
+  if (is_result_due(job, next_job, get_environment().get_time() - running.result_start_time)) {
+    running.result_start_time = get_environment().get_time();
+    handle_input(std::exchange(running.result, {}));
+  }
 }
 
 void NodeHost::execute(SendIngest& effect) {

@@ -79,7 +79,9 @@ class NodeHost : public Process {
   struct RunningEncoder {
     std::unique_ptr<codec::Encoder> encoder;
     Duration frame_cost{};
-    std::deque<codec::EncoderJob> jobs;
+    std::deque<std::pair<codec::EncoderJob, bool>> jobs;  // The flag marks the last of a batch.
+    EncoderFinished result;                               // Not reported yet.
+    MonotonicTime result_start_time;
   };
 
   void handle_start() override;

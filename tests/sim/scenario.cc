@@ -56,7 +56,8 @@ Scenario draw_scenario(Random& random, Topology topology) {
   if (random.draw_bool(0.25)) {
     scenario.renditions.insert(scenario.renditions.begin() + 1, {"high", 3000, 16000});
   }
-  scenario.fps = random.draw_element({2, 3, 3, 5, 10});
+  // Only the highest rates have batches of unequal lengths.
+  scenario.fps = random.draw_bool(0.05) ? 30 : random.draw_element({2, 3, 3, 5, 10});
 
   Settings& settings = scenario.node_settings;
   scenario.retention = random.draw_element({8s, 15s, 30s, 600s});

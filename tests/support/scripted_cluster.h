@@ -11,6 +11,7 @@
 #include "core/channel.h"
 #include "core/ingest_protocol.h"
 #include "core/overloaded.h"
+#include "runtime/encoder_results.h"
 #include "runtime/payload_field.h"
 #include "support/joined_cores.h"
 
@@ -37,6 +38,12 @@ inline std::string create_hello(std::uint64_t session_id, std::uint64_t attempt)
          std::to_string(session_id) + R"(,"attempt":)" + std::to_string(attempt) + "}";
 }
 
+struct ScriptedJob {
+  EncoderId encoder_id = 0;
+  codec::EncoderJob job;
+  bool ends_batch = false;
+};
+
 // One node with an in-memory disk and encoder. Tests set the switches and read the outputs.
 struct ScriptedNode {
   Settings settings;
@@ -59,7 +66,9 @@ struct ScriptedNode {
   int trim_count = 0;
   std::map<SegmentKey, SegmentPointer> segments;  // Null stands for a corrupt file.
   std::map<EncoderId, std::string> encoder_states;
-  std::deque<std::pair<MonotonicTime, EncoderFinished>> encoder_results;  // With their due times.
+  std::deque<ScriptedJob> encoder_jobs;
+  MonotonicTime job_start_time;                          // Of the first one.
+  std::map<EncoderId, EncoderFinished> encoder_results;  // Not reported yet.
   std::vector<Event> events;
   AdminResponse admin_response;                                    // The last one.
   ViewerResponse viewer_response;                                  // The last one.
@@ -157,14 +166,14 @@ class ScriptedCluster {
 
   void sync_wal(const NodeId& node_id) { deliver_input(node_id, sync_entries(nodes.at(node_id))); }
 
+  [[nodiscard]] MonotonicTime get_time() const { return now_; }
+
   void advance_time(Duration duration) {
     for (const MonotonicTime end = now_ + duration; now_ < end;) {
       now_ += 10ms;
       for (auto& [node_id, node] : nodes) {
-        while (!node.encoder_results.empty() && node.encoder_results.front().first <= now_) {
-          EncoderFinished result = std::move(node.encoder_results.front().second);
-          node.encoder_results.pop_front();
-          deliver_input(node_id, std::move(result));
+        while (std::optional<EncoderFinished> result = run_due_jobs(node)) {
+          deliver_input(node_id, std::move(*result));
         }
         if (node.core && node.core->get_next_tick_time() <= now_) deliver_input(node_id, Tick{});
       }
@@ -261,33 +270,57 @@ class ScriptedCluster {
     }
   }
 
-  static EncoderFinished run_encoder(ScriptedNode& node, const RunEncoder& run) {
-    EncoderFinished result{.encoder_id = run.encoder_id,
-                           .run_time = node.frame_cost - node.result_wait};
-    if (node.encoder_fails) result.error = "injected failure";
+  static codec::EncoderOutput run_job(ScriptedNode& node, EncoderId encoder_id,
+                                      const codec::EncoderJob& job) {
     if (node.lost_decoder_count > 0) {
       --node.lost_decoder_count;
-      result.output.needs_replay = true;
-      return result;
+      return {.needs_replay = true};
     }
-    std::string& state = node.encoder_states[run.encoder_id];
-    if (run.job.frame) {
-      result.output.payload = std::to_string(state.size()) + ",";
+    codec::EncoderOutput output;
+    std::string& state = node.encoder_states[encoder_id];
+    if (job.frame) {
+      output.payload = std::to_string(state.size()) + ",";
       state += '.';
       ++node.encoded_frame_count;
     }
-    result.output.state = state;
-    return result;
+    output.state = state;
+    return output;
   }
 
-  void start_job(ScriptedNode& node, const RunEncoder& run) {
+  // Stops at the first result.
+  std::optional<EncoderFinished> run_due_jobs(ScriptedNode& node) const {
+    while (!node.encoder_jobs.empty() && node.job_start_time + node.frame_cost <= now_) {
+      const auto [encoder_id, job, ends_batch] = std::move(node.encoder_jobs.front());
+      node.encoder_jobs.pop_front();
+      node.job_start_time += node.frame_cost;
+      EncoderFinished& result = node.encoder_results[encoder_id];
+      result.encoder_id = encoder_id;
+      result.run_time += node.frame_cost - node.result_wait;
+      if (node.encoder_fails) {
+        result.error = "injected failure";
+      } else {
+        result.outputs.push_back(run_job(node, encoder_id, job));
+      }
+      NextJob next_job = ends_batch ? NextJob::kNextBatch : NextJob::kSameBatch;
+      if (std::ranges::count(node.encoder_jobs, encoder_id, &ScriptedJob::encoder_id) == 0) {
+        next_job = NextJob::kNone;
+      }
+      if (node.encoder_fails ||
+          is_result_due(job, next_job, node.frame_cost * std::ssize(result.outputs))) {
+        return std::exchange(result, {});
+      }
+    }
+    return std::nullopt;
+  }
+
+  void start_jobs(ScriptedNode& node, RunEncoder& run) {
     if (node.encoder_hangs) return;
-    if (node.frame_cost == Duration::zero()) {
-      queue_.emplace_back(node.settings.self.id(), run_encoder(node, run));
-    } else {
-      const MonotonicTime start_time =
-          node.encoder_results.empty() ? now_ : node.encoder_results.back().first;
-      node.encoder_results.emplace_back(start_time + node.frame_cost, run_encoder(node, run));
+    if (node.encoder_jobs.empty()) node.job_start_time = now_;
+    for (codec::EncoderJob& job : run.jobs)
+      node.encoder_jobs.push_back({run.encoder_id, std::move(job)});
+    node.encoder_jobs.back().ends_batch = true;
+    while (std::optional<EncoderFinished> result = run_due_jobs(node)) {
+      queue_.emplace_back(node.settings.self.id(), std::move(*result));
     }
   }
 
@@ -324,7 +357,7 @@ class ScriptedCluster {
             [&](StartEncoder& start) {
               node.encoder_states[start.encoder_id] = start.parameters.state;
             },
-            [&](RunEncoder& run) { start_job(node, run); },
+            [&](RunEncoder& run) { start_jobs(node, run); },
             [&](SendIngest& send) {
               if (send.type == ingest::kKeepalive) return;
               node.ingest_replies[send.connection_id].push_back(std::move(send));

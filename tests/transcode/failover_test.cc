@@ -75,6 +75,7 @@ TEST_F(TranscodeTest, OutageOf500MillisecondsKeepsEpoch) {
 }
 
 TEST_F(TranscodeTest, TakeoverWithinSegmentContinuesFromLastChunk) {
+  nodes["x"].settings.chunk_duration = 200ms;
   start_stream();
   nodes["x"].core.reset();
   send_frames(10);
@@ -83,6 +84,7 @@ TEST_F(TranscodeTest, TakeoverWithinSegmentContinuesFromLastChunk) {
 }
 
 TEST_F(TranscodeTest, FirstStandbyFetchesFramesBeforeLeaseExpiresAndDoesNotEncode) {
+  nodes["x"].settings.chunk_duration = 200ms;
   start_stream();
   nodes["x"].core.reset();
   std::map<NodeId, int> record_counts;
@@ -183,7 +185,7 @@ TEST_F(TranscodeTest, ChunksShrinkTowardsEndOfSegment) {
   };
   start_stream();
   send_frames(10);
-  EXPECT_EQ(frame_counts, (std::vector<std::uint32_t>{7, 14, 17, 19, 0}));
+  EXPECT_EQ(frame_counts, (std::vector<std::uint32_t>{4, 8, 11, 13, 15, 16, 17, 18, 19, 0}));
 }
 
 TEST_F(TranscodeTest, PrimaryReplacesSilentFrameSourceWhileNoFrameArrives) {
@@ -226,6 +228,7 @@ TEST_F(TranscodeTest, PrimaryWithHungEncoderIsDeposed) {
 }
 
 TEST_F(TranscodeTest, HungPrimaryThatIsFencedAtOneReplicaDoesNotAcquireLeaseAgain) {
+  nodes["x"].settings.chunk_duration = 200ms;
   start_stream();
   nodes["x"].encoder_hangs = true;
   nodes["x"].events.clear();

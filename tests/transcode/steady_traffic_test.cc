@@ -41,7 +41,7 @@ TEST_F(SteadyTrafficTest, BatchesShrinkTowardsSegmentEndAndDelayNoSegment) {
   start_stream();
   send_frames(2 * kFps - 1);
   send_ingest(ingest::kFrame, ingest::encode_frame_index(2 * kFps - 1) + "payload");
-  EXPECT_THAT(batch_sizes, ElementsAre(2, 2, 2, 2, 2, 2, 1, 1, 1, 1, 1, 1, 1, 1));
+  EXPECT_THAT(batch_sizes, ElementsAre(5, 5, 5, 4, 1));
   EXPECT_TRUE(nodes["a"].segments.contains({{kChannelId, kSourceLog}, 0}));
 }
 
@@ -63,7 +63,7 @@ TEST_F(SteadyTrafficTest, EncoderThatIsBehindAtSegmentEndGetsSingleFramesForAMin
   send_frames(56 * kFps);
   EXPECT_EQ(batch_sizes, std::vector<int>(std::size_t{56} * kFps, 1));
   send_frames(6 * kFps);
-  EXPECT_THAT(batch_sizes, testing::Contains(2));
+  EXPECT_THAT(batch_sizes, testing::Contains(5));
 }
 
 TEST_F(SteadyTrafficTest, IncompleteBatchIsCommittedAfterDisconnect) {

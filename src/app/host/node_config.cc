@@ -83,7 +83,6 @@ void read_durations(TomlTable& table, Settings& settings) {
       std::pair{"lease_duration", &Settings::lease_duration},
       std::pair{"heartbeat_interval", &Settings::heartbeat_interval},
       std::pair{"progress_timeout", &Settings::progress_timeout},
-      std::pair{"chunk_duration", &Settings::chunk_duration},
       std::pair{"frame_batch_duration", &Settings::frame_batch_duration},
       std::pair{"session_timeout", &Settings::session_timeout},
       std::pair{"max_backfill_lag", &Settings::max_backfill_lag}};
@@ -96,6 +95,8 @@ void read_durations(TomlTable& table, Settings& settings) {
                                                      settings.heartbeat_interval / 1ms));
   }
   // A primary shows progress only by appending a chunk.
+  settings.chunk_duration = table.get_duration(
+      "chunk_duration", std::min(settings.chunk_duration, settings.progress_timeout / 3));
   if (settings.progress_timeout < 2 * settings.chunk_duration) {
     table.reject_value("progress_timeout", fmt::format("at least 2 times chunk_duration ({}ms)",
                                                        settings.chunk_duration / 1ms));

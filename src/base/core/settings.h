@@ -20,10 +20,10 @@ struct Settings {
   Duration heartbeat_interval = 50ms;
   // A primary that renews but appends nothing for this long, with frames available, is deposed.
   Duration progress_timeout = 1500ms;
-  // Media duration of one chunk, which bounds the replay after a takeover.
-  Duration chunk_duration = 200ms;
+  // Most media in one chunk. See log::BatchSchedule.
+  Duration chunk_duration = 500ms;
   // The ingest node replicates frames in batches of up to this duration. 0 sends each at once.
-  Duration frame_batch_duration = 200ms;
+  Duration frame_batch_duration = 500ms;
   // A session ends this long after its last frame.
   Duration session_timeout = 10s;
   // A rendition that lags by more than this cannot backfill, and returns under a new name.

@@ -10,6 +10,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -17,6 +18,7 @@
 #include "core/error.h"
 #include "core/time.h"
 #include "encoding/encoder_factory.h"
+#include "runtime/encoder_results.h"
 #include "system/system.h"
 
 namespace vmesh::codec {
@@ -28,6 +30,12 @@ constexpr int kCheapNiceIncrement = 2;
 // Budget that a fractional pool may carry over while jobs wait, so that late wake-ups do not waste
 // it. A busy host delays a thread of low priority by several scheduler periods.
 constexpr Duration kBudgetCarryOver = 200ms;
+// A timer encoder sleeps once for the jobs of a turn. Another encoder may wait that long for its
+// thread, unless the pool has one to spare.
+constexpr Duration kMaxSharedTurnCost = 5ms;
+constexpr Duration kMaxTurnCost = 50ms;
+// Hashing this takes about as long as the two wakeups of another thread.
+constexpr std::size_t kMaxInlineSize = 64 << 10;
 
 void burn_cpu(Duration end_cpu_time, const std::atomic<bool>& stopped) {
   while (!stopped) {
@@ -45,7 +53,9 @@ struct EncoderSlot {
   EncoderParameters parameters;
   std::shared_ptr<TranscodeWorker> worker;  // The same for all encoders of a channel.
   std::unique_ptr<Encoder> encoder;         // Used only by the thread that runs the current job.
-  std::deque<EncoderJob> jobs;
+  EncoderFinished result;                   // Likewise. Has the outputs that are not reported yet.
+  MonotonicTime result_start_time;          // Likewise. When the first of those jobs started.
+  std::deque<std::deque<EncoderJob>> batches;
   bool scheduled = false;  // In a RunQueue, or running.
   std::atomic<bool> stopped = false;
 };
@@ -68,6 +78,33 @@ bool is_cheap(const EncoderParameters& parameters) {
 
 Duration get_cost(const EncoderSlot& slot, const EncoderJob& job) {
   return std::chrono::microseconds(job.frame && !job.replay ? slot.parameters.cpu_us_per_frame : 0);
+}
+
+bool can_run_inline(const EncoderParameters& parameters, const std::vector<EncoderJob>& jobs) {
+  std::size_t size = 0;
+  for (const EncoderJob& job : jobs) size += job.frame ? job.frame->payload.size() : 0;
+  return is_cheap(parameters) && parameters.bitrate_bps == 0 && size <= kMaxInlineSize;
+}
+
+// The jobs that a thread runs before it turns to the next encoder.
+struct Turn {
+  std::vector<EncoderJob> jobs;
+  Duration cost{};
+  bool ends_batch = true;
+};
+
+// Takes at least one job, and further ones of its batch within `max_cost`.
+Turn take_turn(EncoderSlot& slot, std::optional<Duration> max_cost) {
+  std::deque<EncoderJob>& batch = slot.batches.front();
+  Turn turn;
+  do {
+    turn.cost += get_cost(slot, batch.front());
+    turn.jobs.push_back(std::move(batch.front()));
+    batch.pop_front();
+  } while (max_cost && !batch.empty() && turn.cost + get_cost(slot, batch.front()) <= *max_cost);
+  turn.ends_batch = batch.empty();
+  if (turn.ends_batch) slot.batches.pop_front();
+  return turn;
 }
 
 }  // namespace
@@ -111,13 +148,21 @@ class EncoderPool::Implementation {
     if (!stopping_) slots_[effect.encoder_id] = std::move(slot);
   }
 
-  void add_job(RunEncoder effect) {
-    const std::lock_guard lock(mutex_);
+  void add_batch(RunEncoder effect) {
+    std::unique_lock lock(mutex_);
     const auto entry = slots_.find(effect.encoder_id);
-    if (entry == slots_.end()) return;
-    const SlotPointer& slot = entry->second;
-    slot->jobs.push_back(std::move(effect.job));
-    if (std::exchange(slot->scheduled, true)) return;
+    if (entry == slots_.end() || effect.jobs.empty()) return;
+    const SlotPointer slot = entry->second;
+    if (!slot->scheduled && !hung_ && can_run_inline(slot->parameters, effect.jobs)) {
+      Duration timer_excess{};
+      slot->scheduled = true;
+      run_turn(slot, {std::move(effect.jobs)}, timer_excess, lock);
+      if (!slot->scheduled) return;  // Otherwise another thread has added a batch meanwhile.
+    } else {
+      slot->batches.emplace_back(std::make_move_iterator(effect.jobs.begin()),
+                                 std::make_move_iterator(effect.jobs.end()));
+      if (std::exchange(slot->scheduled, true)) return;
+    }
     RunQueue& queue = is_cheap(slot->parameters) ? cheap_queue_ : costly_queue_;
     if (queue.slots.empty() && queue.running_count == 0) {
       queue.next_start_time = std::max(queue.next_start_time, MonotonicClock::now());
@@ -127,6 +172,7 @@ class EncoderPool::Implementation {
         std::min(queue.max_thread_count, queue.running_count + queue.slots.size())) {
       queue.threads.emplace_back([this, &queue] { run_thread(queue); });
     }
+    lock.unlock();
     queue.changed.notify_one();
   }
 
@@ -184,36 +230,66 @@ class EncoderPool::Implementation {
     std::unique_lock lock(mutex_);
     Duration timer_excess{};
     while (const SlotPointer slot = wait_for_slot(queue, lock)) {
-      EncoderJob job = std::move(slot->jobs.front());
-      slot->jobs.pop_front();
-      charge_budget(queue, get_cost(*slot, job));
+      Turn turn = take_turn(*slot, get_max_turn_cost(*slot));
+      charge_budget(queue, turn.cost);
       ++queue.running_count;
-      lock.unlock();
-      const bool succeeded = run_job(*slot, std::exchange(job, {}), timer_excess);
-      lock.lock();
+      run_turn(slot, std::move(turn), timer_excess, lock);
       --queue.running_count;
-      if (!succeeded && !slot->stopped) remove_slot(slot->id);
-      slot->scheduled = !slot->stopped && !slot->jobs.empty();
       if (slot->scheduled) queue.slots.push_back(slot);
       if (queue.slots.empty()) timer_excess = {};
     }
   }
 
+  // Only a timer encoder needs a wakeup for its next turn. Requires mutex_.
+  [[nodiscard]] std::optional<Duration> get_max_turn_cost(const EncoderSlot& slot) const {
+    if (options_.cost_mode != CostMode::kTimer || slot.parameters.codec != pb::CODEC_SYNTHETIC) {
+      return std::nullopt;
+    }
+    const auto is_costly = [](const auto& entry) { return !is_cheap(entry.second->parameters); };
+    const auto costly_count = static_cast<double>(std::ranges::count_if(slots_, is_costly));
+    return costly_count + 1 <= options_.cores ? kMaxTurnCost : kMaxSharedTurnCost;
+  }
+
+  // Releases `lock` while the jobs run. Clears slot->scheduled if it has no further job.
+  void run_turn(const SlotPointer& slot, Turn turn, Duration& timer_excess,
+                std::unique_lock<std::mutex>& lock) {
+    lock.unlock();
+    if (slot->result.outputs.empty()) slot->result_start_time = MonotonicClock::now();
+    run_jobs(*slot, turn, timer_excess);
+    EncoderFinished& result = slot->result;
+    const bool has_failed = !result.error.empty();
+    lock.lock();
+    NextJob next_job = turn.ends_batch ? NextJob::kNextBatch : NextJob::kSameBatch;
+    if (slot->batches.empty()) next_job = NextJob::kNone;
+    lock.unlock();
+    if (!slot->stopped && (has_failed || result.outputs.back().needs_replay ||
+                           is_result_due(turn.jobs.back(), next_job,
+                                         MonotonicClock::now() - slot->result_start_time))) {
+      result.encoder_id = slot->id;
+      result_handler_(std::exchange(result, {}));
+    }
+    turn.jobs.clear();
+    lock.lock();
+    if (has_failed && !slot->stopped) remove_slot(slot->id);
+    slot->scheduled = !slot->stopped && !slot->batches.empty();
+  }
+
   // The cost includes the encoder's own work. A real encoder has no other.
-  // `timer_excess` is how much longer than their costs the preceding jobs slept.
-  bool run_job(EncoderSlot& slot, const EncoderJob& job, Duration& timer_excess) {
+  // `timer_excess` is how much longer than their costs the preceding turns slept.
+  void run_jobs(EncoderSlot& slot, const Turn& turn, Duration& timer_excess) {
     const Duration cost =
-        slot.parameters.codec == pb::CODEC_SYNTHETIC ? get_cost(slot, job) : Duration::zero();
+        slot.parameters.codec == pb::CODEC_SYNTHETIC ? turn.cost : Duration::zero();
+    const bool burns_cpu = options_.cost_mode == CostMode::kCpu && cost > Duration::zero();
     const MonotonicTime start_time = MonotonicClock::now();
-    const Duration end_cpu_time = read_cpu_time(CLOCK_THREAD_CPUTIME_ID) + cost;
-    EncoderFinished result{.encoder_id = slot.id};
+    const Duration end_cpu_time = burns_cpu ? read_cpu_time(CLOCK_THREAD_CPUTIME_ID) + cost : cost;
     try {
       if (!slot.encoder) slot.encoder = create_encoder(slot.parameters, slot.worker);
-      result.output = slot.encoder->encode(job);
+      for (const EncoderJob& job : turn.jobs)
+        slot.result.outputs.push_back(slot.encoder->encode(job));
     } catch (const std::exception& error) {
-      result.error = error.what();
+      slot.result.error = error.what();
     }
-    if (options_.cost_mode == CostMode::kCpu) {
+    if (burns_cpu) {
       burn_cpu(end_cpu_time, slot.stopped);
     } else if (cost > Duration::zero()) {
       const MonotonicTime end_time = start_time + cost - timer_excess;
@@ -223,15 +299,12 @@ class EncoderPool::Implementation {
       }
       timer_excess = std::clamp<Duration>(MonotonicClock::now() - end_time, {}, kBudgetCarryOver);
     }
-    result.run_time = MonotonicClock::now() - start_time;
-    const bool succeeded = result.error.empty();
-    if (!slot.stopped) result_handler_(std::move(result));
-    return succeeded;
+    slot.result.run_time += MonotonicClock::now() - start_time;
   }
 
   const EncoderPoolOptions options_;
   const ResultHandler result_handler_;
-  std::mutex mutex_;  // Guards the members below, and `jobs` and `scheduled` of each slot.
+  std::mutex mutex_;  // Guards the members below, and `batches` and `scheduled` of each slot.
   std::condition_variable slot_stopped_;
   std::map<EncoderId, SlotPointer> slots_;
   RunQueue costly_queue_;
@@ -248,7 +321,7 @@ EncoderPool::~EncoderPool() { implementation_->stop_threads(); }
 void EncoderPool::execute(StartEncoder effect) {
   implementation_->start_encoder(std::move(effect));
 }
-void EncoderPool::execute(RunEncoder effect) { implementation_->add_job(std::move(effect)); }
+void EncoderPool::execute(RunEncoder effect) { implementation_->add_batch(std::move(effect)); }
 void EncoderPool::execute(const StopEncoder& effect) {
   implementation_->stop_encoder(effect.encoder_id);
 }

@@ -4,12 +4,17 @@
 #include "core/defects.h"
 #include "ingest/authorization.h"
 #include "ingest/media_segmenter.h"
+#include "log/batch_schedule.h"
 #include "log/sessions.h"
 
 namespace vmesh::ingest {
 namespace {
 
 constexpr Duration kDrainTimeout = 2500ms;  // Exceeds a segment.
+// Of a client that resends nothing, and so loses its last batch with this node.
+constexpr Duration kMaxUnresumableBatchDuration = 200ms;
+// A batch waits for late frames for this fraction of the time from its end to the segment's.
+constexpr int kJitterDivisor = 16;
 
 void add_synthetic_frame(pb::FrameState& state, std::size_t size) {
   state.set_segment_byte_count(state.segment_byte_count() + size);
@@ -112,21 +117,35 @@ void Session::append_frame(std::string payload, std::int64_t unix_time_ms) {
   record.mutable_frame()->set_payload(std::move(payload));
   const MonotonicTime now = get_context().get_time();
   const Duration interval = Duration(1s) / std::max(state.fps(), 1U);
-  // Half an interval separates the deadline from the expected arrivals.
-  const Duration max_delay = get_batch_duration(state, interval) - interval / 2;
+  const Duration max_delay = get_batch_delay(writer.get_state().frames(), state);
   // `vmesh publish` sends a group of B-frames at once, and an outage should not split it.
   const bool is_in_group = hello_.role == Role::kNone && state.media().awaits_picture();
   writer.append(std::move(record), now + max_delay, is_in_group ? now : now + interval);
 }
 
-// Batches shrink towards the end of a segment, so that an encoder that is busy two thirds of the
-// time has finished them when the last frame arrives (journal/channel-cost.md).
-Duration Session::get_batch_duration(const pb::FrameState& state, Duration frame_interval) const {
-  if (state.segment_frame_count() == 0 || get_config().low_latency() || needs_single_frames())
+Duration Session::get_batch_delay(const pb::FrameState& previous,
+                                  const pb::FrameState& state) const {
+  const Settings& settings = get_context().get_settings();
+  const Duration interval = Duration(1s) / std::max(state.fps(), 1U);
+  Duration max_duration = settings.frame_batch_duration;
+  if (!hello_.resumable || hello_.role != Role::kNone)
+    max_duration = std::min(max_duration, kMaxUnresumableBatchDuration);
+  const std::int64_t max_frame_count = max_duration * state.fps() / 1s;
+  const Duration end = log::get_segment_duration(state, state.segment_frame_count());
+  const Duration remaining = std::chrono::seconds(kSegmentSeconds) - end;
+  if (max_frame_count <= 1 || state.segment_frame_count() == 0 || remaining < interval / 2 ||
+      get_config().low_latency() || needs_single_frames()) {
     return {};
-  const Duration remaining =
-      std::chrono::seconds(kSegmentSeconds) - state.segment_frame_count() * frame_interval;
-  return std::min(get_context().get_settings().frame_batch_duration, remaining / 5);
+  }
+  const Duration start = state.segment_frame_count() == 1
+                             ? Duration::zero()
+                             : log::get_segment_duration(previous, previous.segment_frame_count());
+  const log::BatchSchedule schedule(get_config(), state.fps(), settings.chunk_duration);
+  // Shorter batches subdivide those of the schedule, so that no chunk waits for a frame.
+  const Duration wait = schedule.count_remaining_frames(start, end) % max_frame_count * interval;
+  // Half an interval separates the deadline from the expected arrivals.
+  if (wait == Duration::zero()) return interval / 2;
+  return wait + interval / 2 + std::max(remaining - wait, {}) / kJitterDivisor;
 }
 
 pb::SessionEnd::Cause Session::get_end_cause() const {

@@ -94,9 +94,9 @@ class Session : public FrameLogOwner {
   virtual void handle_frame(std::string payload, std::int64_t unix_time_ms) = 0;
 
   void parse_frame(IngestMessage message);
-  // Returns the duration of the longest batch that may begin with the last frame of `state`.
-  [[nodiscard]] Duration get_batch_duration(const pb::FrameState& state,
-                                            Duration frame_interval) const;
+  // Returns how long the frame that turns `previous` into `state` may wait for its batch.
+  [[nodiscard]] Duration get_batch_delay(const pb::FrameState& previous,
+                                         const pb::FrameState& state) const;
 
   ClientConnection client_;
   RefusalReporter& refusals_;

@@ -11,7 +11,7 @@
 namespace vmesh::log {
 namespace {
 
-constexpr std::size_t kWindowRecordCount = 64;
+constexpr std::size_t kWindowRecordCount = 128;  // Half of it holds a batch at 120 frames/s.
 constexpr std::size_t kMaxBufferedBytes = 8 << 20;
 constexpr Duration kRenewalInterval = 1s;
 constexpr int kMaxBackoffFactor = 8;
@@ -205,7 +205,8 @@ void FrameReader::send_request(bool rewind) {
   request.set_next_index(get_next_uncommitted_index());
   request.set_limit_index(limit_index_);
   request.set_rewind(rewind);
-  context_.send(source_, std::move(message));
+  context_.send(source_, std::move(message), Lane::kStream,
+                rewind ? Urgency::kAwaited : Urgency::kAhead);
 }
 
 void FrameReader::unsubscribe() {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <variant>
+#include <vector>
 
 #include "codec/encoder.h"
 #include "core/error.h"
@@ -110,9 +111,10 @@ struct StartEncoder {
   EncoderId encoder_id = 0;
   codec::EncoderParameters parameters;
 };
-struct RunEncoder {  // Jobs of one encoder run in order; each is answered by EncoderFinished.
+// A batch. The jobs of one encoder run in order. EncoderFinished answers them: see is_result_due.
+struct RunEncoder {
   EncoderId encoder_id = 0;
-  codec::EncoderJob job;
+  std::vector<codec::EncoderJob> jobs;
 };
 struct StopEncoder {  // Discards the queued jobs.
   EncoderId encoder_id = 0;

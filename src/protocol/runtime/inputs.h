@@ -59,9 +59,9 @@ struct DirectorySaved {
 
 struct EncoderFinished {
   EncoderId encoder_id = 0;
-  codec::EncoderOutput output;
-  std::string error;    // Non-empty if the job failed. The encoder then runs no further job.
-  Duration run_time{};  // From the job's start to its end, including any wait for a CPU.
+  std::vector<codec::EncoderOutput> outputs;  // Of the oldest unanswered jobs.
+  std::string error;    // Non-empty if the job after those failed. No further job runs.
+  Duration run_time{};  // Of those jobs, from start to end, including any wait for a CPU.
 };
 
 // One complete native ingest message, without its length prefix. The first opens the connection.

@@ -31,7 +31,7 @@ void CheckpointSender::send_checkpoint(const pb::RenditionConfig& rendition,
     standby.has_replied = false;
     pb::Message message = context_.create_message(log_id_);
     *message.mutable_log()->mutable_standby_checkpoint() = checkpoint;
-    context_.send(node_id, std::move(message));
+    context_.send(node_id, std::move(message), Lane::kStream, Urgency::kAhead);
   }
 }
 

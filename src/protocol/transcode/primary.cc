@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "codec/media_config.h"
 #include "core/channel.h"
 #include "core/defects.h"
 #include "core/ingest_protocol.h"
@@ -11,26 +10,25 @@
 #include "core/rendition_cost.h"
 #include "core/rendition_names.h"
 #include "log/link_delay.h"
-#include "transcode/part_cutter.h"
 
 namespace vmesh::transcode {
 namespace {
 
-constexpr std::size_t kMaxPendingJobs = 3;
-constexpr std::size_t kMaxDelayedJobCount = 32;
 constexpr std::size_t kMaxChunkBytes = 2 << 20;
-constexpr std::uint32_t kAssumedFps = 30;
+// Of a chunk whose frames arrive singly, because its encoder or its viewers have no slack.
+constexpr Duration kMaxShortChunkDuration = 200ms;
+constexpr Duration kSegmentDuration = std::chrono::seconds(ingest::kSegmentSeconds);
 constexpr std::uint64_t kMicrosecondsPerSecond = 1'000'000;
 // A longer backlog would keep a resumed rendition from viewers for longer than a new name costs.
 constexpr Duration kMaxResumeBacklog = 8s;
 // Bounds the return of a rendition on a node that has little spare CPU for its backlog.
 constexpr Duration kBackfillTimeout = 6s;
 constexpr Duration kCaughtUpBacklog = 300ms;
-constexpr Duration kAccelerationBacklog = 250ms;  // Below the lag budget of MovePolicy.
-constexpr Duration kOffAirTimeout = 2s;
+constexpr Duration kAccelerationLag = 220ms;  // Below the lag budget of MovePolicy.
 constexpr Duration kMinEncoderQueue = 150ms;
 // An encoder that was behind at the end of a segment gets no batches of frames for this long.
 constexpr Duration kSingleFrameDuration = 60s;
+constexpr std::size_t kMinLateJobCount = 2;  // Ahead of such a segment's last frame.
 
 pb::Record create_first_record(const log::Grant& grant) {
   pb::Record record = log::create_first_record(grant);
@@ -38,45 +36,6 @@ pb::Record create_first_record(const log::Grant& grant) {
     record.mutable_state()->mutable_checkpoint()->set_next_sequence(0);
   }
   return record;
-}
-
-// Returns the duration of the segment of the last frame, which has `frame_count` frames.
-std::uint32_t get_segment_duration_us(const pb::FrameState& input, std::uint32_t frame_count) {
-  if (!input.has_media()) return frame_count * kMicrosecondsPerSecond / input.fps();
-  const pb::MediaState& media = input.media();
-  return (media.end_time() - media.segment_start_time()) * kMicrosecondsPerSecond /
-         codec::kTicksPerSecond;
-}
-
-// True if a later frame may belong to the GOP in progress.
-bool may_continue(const pb::FrameState& input) {
-  return input.open() || input.timeout_epoch() != 0;
-}
-
-bool is_keyframe(const pb::Record& record) {
-  return record.has_frame() && record.state().frames().media().gop_frame_count() == 1;
-}
-
-// Results wait for the protocol thread, so the encoder needs further jobs for that time.
-bool accepts_job(const Context& context, std::size_t pending_count, std::uint32_t fps) {
-  if (pending_count < kMaxPendingJobs) return true;
-  const Duration delay = context.get_link(context.get_node_id()).processing_delay;
-  return pending_count < kMaxDelayedJobCount && pending_count * Duration(1s) < 2 * fps * delay;
-}
-
-// Takes the payload of `record`.
-codec::EncoderJob create_encoder_job(pb::Record& record, Sequence sequence) {
-  const pb::FrameState& input = record.state().frames();
-  codec::EncoderJob job{.sequence = sequence, .media = input.media()};
-  if (record.has_frame()) {
-    job.frame = {input.session_id(),
-                 input.next_frame_index() - 1,
-                 input.fps(),
-                 sequence,
-                 std::move(*record.mutable_frame()->mutable_payload()),
-                 input.discontinuity_sequence()};
-  }
-  return job;
 }
 
 }  // namespace
@@ -89,9 +48,11 @@ Primary::Primary(Context& context, LogId log_id, const log::Grant& grant,
       move_policy_(context, log_id.channel_id, grant.move_penalty),
       frame_source_(std::move(frame_source)),
       submitted_(writer_.get_state().checkpoint()),
-      encoded_(submitted_),
-      fps_(encoded_.fps() != 0 ? encoded_.fps() : kAssumedFps) {
-  if (encoded_.paused()) return;
+      encoded_(submitted_) {
+  if (encoded_.paused()) {
+    state_ = Paused{};
+    return;
+  }
   const LogIndex resume_index = log::get_resume_index(encoded_);
   if (reader && reader->try_skip_to(resume_index)) {
     reader_ = std::move(reader);
@@ -103,12 +64,20 @@ Primary::Primary(Context& context, LogId log_id, const log::Grant& grant,
   }
 }
 
+const pb::ChannelConfig& Primary::get_channel() const {
+  return *context_.get_directory().find_channel(log_id_.channel_id);
+}
+
 const pb::RenditionConfig& Primary::get_config() const {
-  return get_rendition(*context_.get_directory().find_channel(log_id_.channel_id), log_id_.number);
+  return get_rendition(get_channel(), log_id_.number);
+}
+
+log::BatchSchedule Primary::get_schedule() const {
+  return {get_channel(), input_.get_fps(), context_.get_settings().chunk_duration};
 }
 
 std::string Primary::format_name() const {
-  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
+  const pb::ChannelConfig& config = get_channel();
   return format_rendition_name(
       config, log_id_.number,
       get_name_generation(config, log_id_.number, encoded_, get_last_merge(config).number()));
@@ -119,9 +88,9 @@ void Primary::read_from(LogIndex next_index) {
 }
 
 void Primary::observe_frame_commit(LogIndex commit_index) {
-  if (commit_index <= frame_commit_index_) return;
-  frame_commit_index_ = commit_index;
-  frame_commit_time_ = context_.get_time();
+  if (commit_index <= input_.get_commit_index()) return;
+  const Duration offset = std::chrono::microseconds(submitted_.segment_duration_us());
+  input_.observe_commit(commit_index, get_schedule().get_end(offset) - offset);
 }
 
 void Primary::handle_message(const NodeId& source, pb::Message message) {
@@ -136,6 +105,7 @@ void Primary::handle_message(const NodeId& source, pb::Message message) {
       writer_.observe_input(record.state().frames());
     }
     reader_->handle_reply(std::move(*message.mutable_log()->mutable_read_reply()));
+    observe_frame_commit(reader_->get_commit_index());
   }
   submit_jobs();
 }
@@ -150,18 +120,17 @@ void Primary::handle_sync_notice(const NodeId& source, const pb::Message& messag
 void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                                      const pb::Heartbeat::Lease& lease) {
   writer_.handle_heartbeat_reply(source, send_time, lease);
-  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
+  const pb::ChannelConfig& config = get_channel();
   retention_floor_ = std::max<Sequence>(retention_floor_, lease.retention_floor());
   audiences_[source] = lease.audience();
   std::erase_if(audiences_,
                 [&](const auto& entry) { return !is_member(config.membership(), entry.first); });
   off_air_replies_[source] = lease.off_air();
   move_policy_.handle_heartbeat_reply(source, lease);
-  if (!reader_ && lease.frame_commit_index() > frame_commit_index_) frame_source_ = source;
+  if (!reader_ && lease.frame_commit_index() > input_.get_commit_index()) frame_source_ = source;
   observe_frame_commit(lease.frame_commit_index());
   if (!reader_) {
-    if (lease.has_picture_rate()) has_video_ = lease.picture_rate() != 0;
-    if (lease.picture_rate() != 0) fps_ = lease.picture_rate();
+    if (lease.has_picture_rate()) input_.observe_picture_rate(lease.picture_rate());
     return;
   }
   reader_->handle_heartbeat_reply(source, lease);
@@ -171,12 +140,11 @@ void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_ti
 void Primary::handle_tick() {
   update_single_frame_request();
   if (reader_) reader_->handle_tick();
-  // One frame in the encoder is no lag.
-  const Duration backlog = reader_ ? get_backlog() - Duration(1s) / fps_ : Duration::zero();
+  const Duration backlog = reader_ ? get_lag() : Duration::zero();
   const Duration input_lag = reader_ ? reader_->get_lag() : Duration::zero();
   move_policy_.record_lag(std::max(input_lag, writer_.get_commit_lag()), backlog);
   // Replicas exempt a paused rendition from progress_timeout, also while it backfills.
-  if (jobs_.empty() && !failed_) progress_time_ = context_.get_time();
+  if (encoder_.get_jobs().empty() && !has_failed()) progress_time_ = context_.get_time();
   if (encoded_.paused() &&
       context_.get_time() - progress_time_ > context_.get_settings().progress_timeout) {
     context_.report({.name = "lease_lost",
@@ -185,22 +153,18 @@ void Primary::handle_tick() {
                      .detail = "no_progress"});
     return writer_.release(pb::CAUSE_NO_PROGRESS);
   }
-  if (chunk_start_time_ &&
-      context_.get_time() - *chunk_start_time_ >= context_.get_settings().chunk_duration) {
-    append_chunk();
+  if (const auto* backfill = std::get_if<Backfilling>(&state_)) {
+    advance_backfill(backfill->start_time);
   }
-  if (chunk_start_time_) {
-    context_.request_tick(*chunk_start_time_ + context_.get_settings().chunk_duration);
-  }
-  if (backfill_start_time_) advance_backfill();
-  if (is_end_overdue()) skip_to_live_edge(frame_commit_index_);
-  if (media_session_ended_ && jobs_.empty()) stop_encoder();  // Frees the worker process.
+  if (is_end_overdue()) skip_to_live_edge(input_.get_commit_index());
+  // Frees the worker process.
+  if (input_.has_media_session_ended() && encoder_.get_jobs().empty()) encoder_.stop_encoder();
   send_checkpoint();
   submit_jobs();
 }
 
 void Primary::update_single_frame_request() {
-  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
+  const pb::ChannelConfig& config = get_channel();
   // Single frames are more messages, which would lengthen a wait for the protocol threads.
   const bool is_needed = context_.get_time() - late_segment_time_ < kSingleFrameDuration &&
                          log::get_quorum_processing_delay(context_, config.membership()) <=
@@ -210,21 +174,22 @@ void Primary::update_single_frame_request() {
 }
 
 bool Primary::is_end_overdue() const {
-  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
-  return !is_running() && !failed_ && encoded_.broadcast().end_count() < config.end_count() &&
-         encoded_.input_index() < frame_commit_index_ &&
+  const pb::ChannelConfig& config = get_channel();
+  return std::holds_alternative<Paused>(state_) &&
+         encoded_.broadcast().end_count() < config.end_count() &&
+         encoded_.input_index() < input_.get_commit_index() &&
          writer_.get_status() == log::Writer::Status::kLeading &&
-         std::max(get_backlog(), context_.get_time() - pause_time_) > kMaxResumeBacklog;
+         std::max(get_backlog(), context_.get_time() - pause_.start_time) > kMaxResumeBacklog;
 }
 
-void Primary::advance_backfill() {
+void Primary::advance_backfill(MonotonicTime start_time) {
   if (get_backlog() <= kCaughtUpBacklog) {
-    backfill_start_time_.reset();
+    state_ = Encoding{};
     encoded_.set_paused(false);
     append_chunk();
     context_.report({.name = "rendition_resumed", .log_id = log_id_, .epoch = writer_.get_epoch()});
-  } else if (context_.get_time() - *backfill_start_time_ >= kBackfillTimeout) {
-    skip_to_live_edge(frame_commit_index_);
+  } else if (context_.get_time() - start_time >= kBackfillTimeout) {
+    skip_to_live_edge(input_.get_commit_index());
   }
 }
 
@@ -233,62 +198,67 @@ void Primary::set_stops_at_keyframe(bool stops_at_keyframe) {
 }
 
 bool Primary::is_between_segments() const {
-  return (!is_running() || (jobs_.empty() && submitted_.segment_frame_count() == 0)) &&
+  return (!is_running() ||
+          (encoder_.get_jobs().empty() && submitted_.segment_frame_count() == 0)) &&
          writer_.is_all_committed();
 }
 
 bool Primary::has_finished_broadcast() const {
-  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
-  return is_between_segments() && !chunk_start_time_ &&
+  const pb::ChannelConfig& config = get_channel();
+  return is_between_segments() && !chunk_timer_.is_scheduled() &&
          has_quorum(config.membership(), [&](const NodeId& replica) {
            return off_air_replies_.contains(replica) && off_air_replies_.at(replica);
          });
 }
 
 void Primary::submit_jobs() {
-  while (reader_ && accepts_job(context_, jobs_.size(), fps_) && writer_.has_capacity() &&
-         writer_.get_status() == log::Writer::Status::kLeading) {
-    if (submitted_.segment_frame_count() == 0) {
-      if (is_pausing_ && jobs_.empty()) return commit_pause();
-      if (is_pausing_ || stops_at_keyframe_) return;
-    }
-    std::optional<pb::Record> record = reader_->pop_record();
-    if (!record) {
-      // Replicas trim the source rendition's frames only after a successor has consumed them.
-      const std::optional<LogIndex> restart_index = reader_->get_restart_index();
-      if (restart_index && log_id_.number != kSourceLog) skip_to_live_edge(*restart_index);
-      return;
-    }
-    const pb::FrameState& input = record->state().frames();
-    media_session_ended_ = input.has_media() && !may_continue(input);
-    if (record->has_frame()) {
-      fps_ = input.fps();
-      has_video_ = !input.has_media() || input.media().config().has_video();
-    }
-    if (skipping_) {
-      skip_record(std::move(*record));
-    } else if (record->index() <= submitted_.input_index()) {
-      submit_replay(std::move(*record));
-    } else {
-      submit_job(std::move(*record));
-    }
+  while (process_next_record()) {
   }
+  encoder_.submit_batch();
+}
+
+bool Primary::process_next_record() {
+  if (!reader_ || !encoder_.accepts_job(input_.get_fps()) || !writer_.has_capacity() ||
+      writer_.get_status() != log::Writer::Status::kLeading) {
+    return false;
+  }
+  if (submitted_.segment_frame_count() == 0 && (is_pausing() || stops_at_keyframe_)) {
+    if (is_pausing() && encoder_.get_jobs().empty()) commit_pause();
+    return false;
+  }
+  std::optional<pb::Record> record = reader_->pop_record();
+  if (!record) {
+    // Replicas trim the source rendition's frames only after a successor has consumed them.
+    const std::optional<LogIndex> restart_index = reader_->get_restart_index();
+    if (restart_index && log_id_.number != kSourceLog) skip_to_live_edge(*restart_index);
+    return false;
+  }
+  input_.observe_record(*record);
+  if (is_skipping()) {
+    skip_record(std::move(*record));
+  } else if (record->index() <= submitted_.input_index()) {
+    submit_replay(std::move(*record));
+  } else {
+    submit_job(std::move(*record));
+  }
+  return true;
 }
 
 // A new generation starts at a segment boundary, once the decoder has seen a keyframe.
 void Primary::skip_record(pb::Record record) {
   const pb::FrameState input = record.state().frames();
   const LogIndex index = record.index();
-  if (!may_continue(input) && !input.broadcast().ended() && index >= frame_commit_index_ &&
+  if (!may_continue(input) && !input.broadcast().ended() && index >= input_.get_commit_index() &&
       index > session_end_index_) {
     return encode_session_tail(index, input.fps());
   }
   const bool needs_keyframe = may_continue(input) && input.media().gop_frame_count() > 0;
-  if (is_keyframe(record)) log::add_random_access_point(skipped_, index, input.media());
-  if (!needs_keyframe) skipped_.Clear();
-  if (skipped_.recovery_point_index() != 0) submit_replay(std::move(record));
-  if (input.segment_frame_count() == 0 && (!needs_keyframe || skipped_.keyframe_index() != 0)) {
-    if (input.has_broadcast()) *skipped_.mutable_broadcast() = input.broadcast();
+  pb::Checkpoint& skipped = std::get<Skipping>(state_).random_access_points;
+  if (is_keyframe(record)) log::add_random_access_point(skipped, index, input.media());
+  if (!needs_keyframe) skipped.Clear();
+  if (skipped.recovery_point_index() != 0) submit_replay(std::move(record));
+  if (input.segment_frame_count() == 0 && (!needs_keyframe || skipped.keyframe_index() != 0)) {
+    if (input.has_broadcast()) *skipped.mutable_broadcast() = input.broadcast();
     begin_generation(index, input.next_sequence());
   }
 }
@@ -306,103 +276,78 @@ void Primary::encode_session_tail(LogIndex end_index, std::uint32_t fps) {
 
 void Primary::submit_replay(pb::Record record) {
   if (!record.has_frame()) return;
-  codec::EncoderJob encoder_job = create_encoder_job(record, submitted_.next_sequence());
-  encoder_job.replay = true;
-  jobs_.push_back({.runs_encoder = true, .replay = true});
-  run_encoder(std::move(encoder_job));
+  queue_job(create_replay_job(std::move(record), submitted_.next_sequence()));
 }
 
 void Primary::submit_job(pb::Record record) {
-  const pb::FrameState& input = record.state().frames();
-  codec::EncoderJob encoder_job = create_encoder_job(record, submitted_.next_sequence());
-  submitted_.set_input_index(record.index());
-  submitted_.set_input_epoch(record.epoch());
-  if (input.has_broadcast()) *submitted_.mutable_broadcast() = input.broadcast();
-  if (record.has_frame()) {
-    submitted_.set_segment_frame_count(submitted_.segment_frame_count() + 1);
-    submitted_.set_discontinuity_sequence(input.discontinuity_sequence());
-    submitted_.set_fps(input.fps());
+  const std::chrono::microseconds start(submitted_.segment_duration_us());
+  Job job = create_job(std::move(record), submitted_, log_id_.number, get_channel().low_latency());
+  if (job.pending.has_frame) {
+    ++batch_frame_count_;
+    job.pending.ends_batch =
+        ends_batch(start, std::chrono::microseconds(submitted_.segment_duration_us()));
   }
-  if (record.has_frame() || (input.has_media() && submitted_.segment_frame_count() > 0)) {
-    submitted_.set_segment_duration_us(
-        get_segment_duration_us(input, submitted_.segment_frame_count()));
+  if (job.pending.ends_batch || job.input.ends_segment || job.input.part_index) {
+    batch_frame_count_ = 0;
   }
-  if (is_keyframe(record) && log_id_.number != kSourceLog) {
-    log::add_random_access_point(submitted_, record.index(), input.media());
-  } else if (!may_continue(input) || input.next_frame_index() == 0 ||
-             input.media().gop_frame_count() == 0) {
-    submitted_.clear_keyframe_index();
+  if (job.input.ends_segment && encoder_.get_jobs().size() >= kMinLateJobCount &&
+      encoder_.get_utilization(input_.get_fps()) > get_schedule().get_encoder_load()) {
+    late_segment_time_ = context_.get_time();
   }
-  Job job{.has_frame = record.has_frame(),
-          .begins_session = record.has_frame() && input.next_frame_index() == 1};
-  if (submitted_.segment_frame_count() > 0 &&
-      context_.get_directory().find_channel(log_id_.channel_id)->low_latency()) {
-    const std::uint32_t part_index = submitted_.parts().count();
-    job.part_duration_us =
-        cut_part(*submitted_.mutable_parts(), record, submitted_.segment_duration_us());
-    if (job.part_duration_us) encoder_job.part_index = part_index;
-  }
-  if (submitted_.segment_frame_count() > 0 && input.segment_frame_count() == 0 &&
-      (record.has_frame() || !has_defect("no_final_segment"))) {
-    encoder_job.ends_segment = true;
-    if (jobs_.size() + 1 == kMaxPendingJobs) late_segment_time_ = context_.get_time();
-    job.segment_duration_us = submitted_.segment_duration_us();
-    submitted_.set_next_sequence(submitted_.next_sequence() + 1);
-    submitted_.set_segment_frame_count(0);
-    submitted_.set_segment_duration_us(0);
-  }
-  job.checkpoint = submitted_;
-  job.runs_encoder = encoder_job.frame || encoder_job.ends_segment;
-  jobs_.push_back(std::move(job));
-  if (jobs_.back().runs_encoder) {
-    run_encoder(std::move(encoder_job));
-  } else if (jobs_.size() == 1) {
-    complete_job({});
-  }
+  queue_job(std::move(job));
+  if (!encoder_.get_jobs().front().runs_encoder) complete_job({});
 }
 
-void Primary::run_encoder(codec::EncoderJob job) {
-  if (encoder_id_ == 0) start_encoder();
-  job.has_backlog = get_backlog() > kAccelerationBacklog;
-  context_.emit(RunEncoder{encoder_id_, std::move(job)});
+// `start` and `end` are the offsets of the last submitted frame in its segment. A short chunk is no
+// longer than the rest of its segment (journal/failover-delay.md).
+bool Primary::ends_batch(Duration start, Duration end) const {
+  if (!get_channel().low_latency() && late_segment_time_ == kDistantPast) {
+    return get_schedule().count_remaining_frames(start, end) == 0;
+  }
+  Duration limit = std::min(context_.get_settings().chunk_duration, kMaxShortChunkDuration);
+  if (end < kSegmentDuration) limit = std::min(limit, kSegmentDuration - end);
+  return batch_frame_count_ * Duration(1s) >= input_.get_fps() * limit;
 }
 
-void Primary::start_encoder() {
-  const pb::ChannelConfig& config = *context_.get_directory().find_channel(log_id_.channel_id);
-  encoder_id_ = context_.generate_token();
-  context_.emit(StartEncoder{encoder_id_,
-                             {.channel = config.name(),
-                              .rendition = format_name(),
-                              .bitrate_bps = get_config().bitrate_bps(),
-                              .cpu_us_per_frame = get_config().cpu_us_per_frame(),
-                              .salt = config.divergent() ? context_.generate_token() : 0,
-                              .state = skipping_ ? std::string() : encoded_.encoder_state(),
-                              .codec = config.codec(),
-                              .width = get_config().width(),
-                              .height = get_config().height()}});
+void Primary::queue_job(Job job) {
+  if (job.pending.runs_encoder && encoder_.get_encoder_id() == 0) {
+    const pb::ChannelConfig& config = get_channel();
+    encoder_.start_encoder({.channel = config.name(),
+                            .rendition = format_name(),
+                            .bitrate_bps = get_config().bitrate_bps(),
+                            .cpu_us_per_frame = get_config().cpu_us_per_frame(),
+                            .salt = config.divergent() ? context_.generate_token() : 0,
+                            .state = is_skipping() ? std::string() : encoded_.encoder_state(),
+                            .codec = config.codec(),
+                            .width = get_config().width(),
+                            .height = get_config().height()});
+  }
+  job.input.has_backlog = get_lag() > kAccelerationLag;
+  encoder_.add_job(std::move(job));
 }
 
 void Primary::handle_encoder_result(EncoderFinished result) {
-  if (!result.error.empty()) {
-    record_error("encoder_failed", result.error);
-    append_chunk();
-    failed_ = true;
-    return stop();
-  }
-  if (result.output.needs_replay) {
-    // The previous job's state, with the failure counted.
-    if (!skipping_ && !result.output.state.empty()) encoded_.set_encoder_state(result.output.state);
-    return restart_encoder(result.output.warning);
-  }
-  if (jobs_.front().begins_session) encoded_.clear_encoder_error();
-  if (!result.output.warning.empty() && result.output.warning != encoded_.encoder_error()) {
-    record_error("input_concealed", result.output.warning);
-  }
   const Duration previous_cost = encoded_cost_;
-  complete_job(std::move(result.output));
+  for (codec::EncoderOutput& output : result.outputs) {
+    if (output.needs_replay) {
+      // The previous job's state, with the failure counted.
+      if (!is_skipping() && !output.state.empty()) encoded_.set_encoder_state(output.state);
+      return restart_encoder(output.warning);
+    }
+    const std::deque<PendingJob>& jobs = encoder_.get_jobs();
+    if (jobs.front().begins_session) encoded_.clear_encoder_error();
+    if (!output.warning.empty() && output.warning != encoded_.encoder_error()) {
+      record_error("input_concealed", output.warning);
+    }
+    complete_job(std::move(output));
+    while (!jobs.empty() && !jobs.front().runs_encoder) complete_job({});
+  }
   if (encoded_cost_ > previous_cost) run_time_ += result.run_time;
-  while (!jobs_.empty() && !jobs_.front().runs_encoder) complete_job({});
-  submit_jobs();
+  if (result.error.empty()) return submit_jobs();
+  record_error("encoder_failed", result.error);
+  append_chunk();
+  stop();
+  state_ = Failed{};
 }
 
 void Primary::record_error(std::string_view event_name, const std::string& error) {
@@ -415,13 +360,14 @@ void Primary::record_error(std::string_view event_name, const std::string& error
 }
 
 void Primary::complete_job(codec::EncoderOutput output) {
-  Job job = std::move(jobs_.front());
-  jobs_.pop_front();
+  PendingJob job = encoder_.pop_job();
   progress_time_ = context_.get_time();
   // During a replay this appends empty chunks, which show the replicas that the primary is not
   // hung.
-  if (!chunk_start_time_) chunk_start_time_ = context_.get_time();
-  if (job.replay) return;
+  chunk_timer_.schedule_by(context_.get_time() + context_.get_settings().chunk_duration);
+  if (job.is_replay) return;
+  const std::chrono::microseconds chunk_start(
+      writer_.get_state().checkpoint().segment_duration_us());
   job.checkpoint.set_paused(encoded_.paused());
   job.checkpoint.set_encoder_error(encoded_.encoder_error());
   if (!job.runs_encoder) output.state = encoded_.encoder_state();
@@ -430,7 +376,6 @@ void Primary::complete_job(codec::EncoderOutput output) {
   *chunk_.mutable_payload() += output.payload;
   *chunk_.mutable_trailing_payload() += output.trailing_payload;
   if (job.has_frame) {
-    ++chunk_frame_count_;
     encoded_cost_ += std::chrono::microseconds(get_cpu_us_per_frame(get_config(), shares_decoder_));
   }
   if (job.segment_duration_us) {
@@ -446,24 +391,20 @@ void Primary::complete_job(codec::EncoderOutput output) {
     part_end.set_segment_suffix(std::move(output.segment_suffix));
   }
   if (output.segment_media) *chunk_.mutable_segment_media() = *output.segment_media;
-  if (is_chunk_complete()) append_chunk();
+  if (chunk_.ends_segment() || chunk_.has_part_end() ||
+      chunk_.payload().size() + chunk_.trailing_payload().size() >= kMaxChunkBytes) {
+    return append_chunk();
+  }
+  // A primary that is a whole segment behind saves messages, and waits for chunk_timer_.
+  if (!job.ends_batch || get_backlog() >= kSegmentDuration) return;
+  const Duration duration = std::chrono::microseconds(encoded_.segment_duration_us()) - chunk_start;
+  append_chunk(
+      context_.get_time() +
+      from_seconds(get_schedule().get_encoder_load() *
+                   to_seconds(std::min(duration, context_.get_settings().chunk_duration))));
 }
 
-// A chunk is no longer than the rest of its segment. A successor then replays it before the last
-// frame is due, so the replay delays no segment (journal/failover-delay.md). A primary that is a
-// whole segment behind saves those messages, and appends once per chunk_duration of work.
-bool Primary::is_chunk_complete() const {
-  Duration limit = context_.get_settings().chunk_duration;
-  const Duration remaining = std::chrono::seconds(ingest::kSegmentSeconds) -
-                             std::chrono::microseconds(encoded_.segment_duration_us());
-  if (remaining > Duration::zero()) limit = std::min(limit, remaining);
-  return chunk_.ends_segment() || chunk_.has_part_end() ||
-         chunk_.payload().size() + chunk_.trailing_payload().size() >= kMaxChunkBytes ||
-         (chunk_frame_count_ * Duration(1s) >= fps_ * limit &&
-          get_backlog() < std::chrono::seconds(ingest::kSegmentSeconds));
-}
-
-void Primary::append_chunk() {
+void Primary::append_chunk(MonotonicTime deadline) {
   if (has_defect("zombie_primary")) stale_output_sender_.add_chunk(chunk_, encoded_, writer_);
   if (chunk_.ends_segment()) {
     context_.report({.severity = Severity::kDebug,
@@ -475,9 +416,8 @@ void Primary::append_chunk() {
   pb::Record record;
   *record.mutable_state()->mutable_checkpoint() = encoded_;
   *record.mutable_chunk() = std::exchange(chunk_, {});
-  chunk_start_time_.reset();
-  chunk_frame_count_ = 0;
-  writer_.append(std::move(record));
+  chunk_timer_.cancel();
+  writer_.append(std::move(record), deadline);
 }
 
 void Primary::send_checkpoint() {
@@ -486,53 +426,50 @@ void Primary::send_checkpoint() {
 }
 
 void Primary::pause() {
-  has_interrupted_backfill_ |= backfill_start_time_.has_value();
+  pause_.has_interrupted_backfill |= std::holds_alternative<Backfilling>(state_);
   // No part is listed during a backfill.
-  is_pausing_ |= encoded_.parts().count() > 0 && !encoded_.paused();
-  if (!is_pausing_) commit_pause();
+  if (is_running() && encoded_.parts().count() > 0 && !encoded_.paused()) state_ = Pausing{};
+  if (!is_pausing()) commit_pause();
 }
 
 void Primary::commit_pause() {
   stop();
-  if (!encoded_.paused()) {
-    pause_time_ = context_.get_time();
-    has_interrupted_backfill_ = false;
-  }
+  if (!encoded_.paused()) pause_ = {context_.get_time()};
   encoded_.set_paused(true);
   append_chunk();
 }
 
 void Primary::resume() {
   // A node that lacked the CPU for one backfill would only lengthen the viewers' wait by another.
-  const bool is_overdue = is_on_air() && (has_interrupted_backfill_ ||
-                                          context_.get_time() - pause_time_ > kMaxResumeBacklog);
+  const bool is_overdue =
+      is_on_air() && (pause_.has_interrupted_backfill ||
+                      context_.get_time() - pause_.start_time > kMaxResumeBacklog);
   if (is_overdue || get_backlog() > kMaxResumeBacklog) {
     // After a broadcast, the last record is the only boundary that will arrive.
-    skip_to_live_edge(frame_commit_index_);
+    skip_to_live_edge(input_.get_commit_index());
   } else {
     start_backfill();
   }
 }
 
 void Primary::start_backfill() {
-  backfill_start_time_ = context_.get_time();
+  state_ = Backfilling{context_.get_time()};
   read_from(log::get_resume_index(encoded_));
 }
 
 void Primary::skip_to_live_edge(LogIndex next_index) {
   commit_pause();
-  skipping_ = true;
-  skipped_.Clear();
+  state_ = Skipping{};
   read_from(next_index);
 }
 
 void Primary::begin_generation(LogIndex input_index, Sequence next_sequence) {
-  skipping_ = false;
-  pb::Checkpoint checkpoint = skipped_;
+  pb::Checkpoint checkpoint = std::get<Skipping>(state_).random_access_points;
+  state_ = Encoding{};
   checkpoint.set_generation(encoded_.generation() + 1);
   checkpoint.set_input_index(input_index);
   checkpoint.set_next_sequence(next_sequence);
-  checkpoint.set_fps(fps_);
+  checkpoint.set_fps(input_.get_fps());
   submitted_ = encoded_ = checkpoint;
   append_chunk();
   context_.report({.name = "rendition_resumed",
@@ -540,10 +477,6 @@ void Primary::begin_generation(LogIndex input_index, Sequence next_sequence) {
                    .epoch = writer_.get_epoch(),
                    .sequence = checkpoint.next_sequence(),
                    .detail = format_name()});
-}
-
-void Primary::stop_encoder() {
-  if (encoder_id_ != 0) context_.emit(StopEncoder{std::exchange(encoder_id_, 0)});
 }
 
 // Continues as a successor would, but under the same epoch.
@@ -557,28 +490,29 @@ void Primary::restart_encoder(const std::string& cause) {
 }
 
 void Primary::discard_input() {
-  stop_encoder();
+  encoder_.stop_encoder();
   reader_.reset();
-  jobs_.clear();
   submitted_ = encoded_;
 }
 
 void Primary::stop() {
   discard_input();
-  skipping_ = false;
-  is_pausing_ = false;
-  backfill_start_time_.reset();
+  if (!has_failed()) state_ = Paused{};
 }
 
 Duration Primary::get_backlog() const {
-  const LogIndex frame_count =
-      frame_commit_index_ - std::min<LogIndex>(frame_commit_index_, encoded_.input_index());
-  return skipping_ ? Duration::zero() : from_seconds(static_cast<double>(frame_count) / fps_);
+  return is_skipping() ? Duration::zero() : input_.get_backlog(encoded_.input_index());
+}
+
+Duration Primary::get_lag() const {
+  return is_skipping() ? Duration::zero() : input_.get_lag(encoded_.input_index());
 }
 
 bool Primary::is_waiting_for_encoder() const {
-  return !jobs_.empty() && !jobs_.front().replay &&
-         (jobs_.size() + reader_->get_record_count()) * Duration(1s) >= fps_ * kMinEncoderQueue;
+  const std::deque<PendingJob>& jobs = encoder_.get_jobs();
+  return !jobs.empty() && !jobs.front().is_replay &&
+         (jobs.size() + reader_->get_record_count()) * Duration(1s) >=
+             input_.get_fps() * kMinEncoderQueue;
 }
 
 std::uint64_t Primary::get_audience() const {
@@ -587,16 +521,12 @@ std::uint64_t Primary::get_audience() const {
   return audience;
 }
 
-bool Primary::is_on_air() const {
-  return context_.get_time() - frame_commit_time_ <= kOffAirTimeout;
-}
-
 double Primary::get_cores(bool shares_decoder) const {
-  // Before the rendition's first frame, fps_ is only a guess.
+  // Before the rendition's first frame, the frame rate is only a guess.
   const bool awaits_first_frame = submitted_.fps() == 0 && !encoded_.paused();
-  if (!has_video_ || !is_on_air() || awaits_first_frame) return 0;
-  return static_cast<double>(get_cpu_us_per_frame(get_config(), shares_decoder)) * fps_ /
-         kMicrosecondsPerSecond;
+  if (!input_.has_video() || !is_on_air() || awaits_first_frame) return 0;
+  return static_cast<double>(get_cpu_us_per_frame(get_config(), shares_decoder)) *
+         input_.get_fps() / kMicrosecondsPerSecond;
 }
 
 }  // namespace vmesh::transcode

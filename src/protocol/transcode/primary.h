@@ -1,15 +1,18 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
+#include <variant>
 
+#include "log/batch_schedule.h"
 #include "log/frame_reader.h"
 #include "log/move_policy.h"
 #include "log/writer.h"
 #include "runtime/inputs.h"
 #include "transcode/checkpoint_sender.h"
+#include "transcode/encoder_queue.h"
+#include "transcode/input_tracker.h"
 #include "transcode/stale_output_sender.h"
 
 namespace vmesh::transcode {
@@ -29,6 +32,8 @@ class Primary {
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                               const pb::Heartbeat::Lease& lease);
   void handle_sync_notice(const NodeId& source, const pb::Message& message);
+  // A chunk that ends no segment or part then waits for Writer::flush_batch, so that it can leave
+  // with those of the channel's other renditions. It waits no longer than the schedule gives them.
   void handle_encoder_result(EncoderFinished result);
   void handle_tick();
 
@@ -52,17 +57,21 @@ class Primary {
   [[nodiscard]] const log::MovePolicy& get_move_policy() const { return move_policy_; }
   // Requires is_running().
   [[nodiscard]] const NodeId& get_frame_source() const { return reader_->get_source(); }
-  [[nodiscard]] EncoderId get_encoder_id() const { return encoder_id_; }
+  [[nodiscard]] EncoderId get_encoder_id() const { return encoder_.get_encoder_id(); }
+  // True if this encoder is working on the chunk that `other` has completed last.
+  [[nodiscard]] bool is_encoding_chunk_of(const Primary& other) const {
+    return encoder_.is_encoding_chunk(other.writer_.get_state().checkpoint().input_index());
+  }
   [[nodiscard]] bool is_running() const { return reader_ != nullptr; }
-  [[nodiscard]] bool is_pausing() const { return is_pausing_; }
+  [[nodiscard]] bool is_pausing() const { return std::holds_alternative<Pausing>(state_); }
   // True if received frames wait for the encoder. Otherwise, and during a replay, a growing backlog
   // says nothing about the CPU.
   [[nodiscard]] bool is_waiting_for_encoder() const;
-  [[nodiscard]] bool has_failed() const { return failed_; }
+  [[nodiscard]] bool has_failed() const { return std::holds_alternative<Failed>(state_); }
   // Media time of the committed frames that have not been encoded.
   [[nodiscard]] Duration get_backlog() const;
   // True if a frame was committed recently.
-  [[nodiscard]] bool is_on_air() const;
+  [[nodiscard]] bool is_on_air() const { return input_.is_on_air(); }
   // Cores that encoding in real time takes. 0 while no frames arrive.
   [[nodiscard]] double get_required_cores() const { return get_cores(false); }
   // The same on this node, where another rendition's load may include the decoder.
@@ -76,44 +85,57 @@ class Primary {
   [[nodiscard]] Duration get_run_time() const { return run_time_; }
 
  private:
-  // An input record that the encoder is working on.
-  struct Job {
-    pb::Checkpoint checkpoint;  // After the record, without encoder_state.
-    bool runs_encoder = false;
-    bool has_frame = false;
-    bool begins_session = false;
-    bool replay = false;  // The record precedes the checkpoint, and only restores the decoder.
-    std::optional<std::uint32_t> segment_duration_us;  // Set if the record ends a segment.
-    std::optional<std::uint32_t> part_duration_us;     // Set if it ends a part.
+  // The states in which the primary reads frames.
+  struct Encoding {};
+  struct Pausing {};  // Encodes up to the end of the segment.
+  struct Backfilling {
+    MonotonicTime start_time;
+  };
+  struct Skipping {                       // Discards frames up to the next segment boundary.
+    pb::Checkpoint random_access_points;  // Among those frames.
+  };
+  // The states in which it does not.
+  struct Paused {};
+  struct Failed {};  // Final.
+  using State = std::variant<Encoding, Pausing, Backfilling, Skipping, Paused, Failed>;
+
+  // The last pause, which lasts until the rendition is live again.
+  struct Pause {
+    MonotonicTime start_time;
+    bool has_interrupted_backfill = false;
   };
 
+  [[nodiscard]] bool is_skipping() const { return std::holds_alternative<Skipping>(state_); }
+  [[nodiscard]] const pb::ChannelConfig& get_channel() const;
+  [[nodiscard]] log::BatchSchedule get_schedule() const;
   [[nodiscard]] const pb::RenditionConfig& get_config() const;
   [[nodiscard]] std::string format_name() const;  // As in URLs.
+  [[nodiscard]] Duration get_lag() const;         // See InputTracker.
   [[nodiscard]] double get_cores(bool shares_decoder) const;
   void read_from(LogIndex next_index);
   void observe_frame_commit(LogIndex commit_index);
   void commit_pause();
   void skip_to_live_edge(LogIndex next_index);
   void submit_jobs();
+  // Returns false if no record can be processed now.
+  bool process_next_record();
   void submit_job(pb::Record record);
+  [[nodiscard]] bool ends_batch(Duration start, Duration end) const;
   void submit_replay(pb::Record record);
   void skip_record(pb::Record record);
   void encode_session_tail(LogIndex end_index, std::uint32_t fps);
   void begin_generation(LogIndex input_index, Sequence next_sequence);
-  void run_encoder(codec::EncoderJob job);
-  void start_encoder();
+  void queue_job(Job job);
   void restart_encoder(const std::string& cause);
-  void stop_encoder();
   void discard_input();  // Everything after encoded_, with the encoder.
   void record_error(std::string_view event_name, const std::string& error);
   void complete_job(codec::EncoderOutput output);
-  [[nodiscard]] bool is_chunk_complete() const;
-  void append_chunk();
+  void append_chunk(MonotonicTime deadline = kDistantPast);
   void update_single_frame_request();
   // True if `channel end` waits for a pause that is too long to backfill. Skipping needs no cores.
   [[nodiscard]] bool is_end_overdue() const;
   void start_backfill();
-  void advance_backfill();
+  void advance_backfill(MonotonicTime start_time);
   void send_checkpoint();
 
   Context& context_;
@@ -121,32 +143,23 @@ class Primary {
   log::Writer writer_;
   log::MovePolicy move_policy_;
   NodeId frame_source_;
-  std::unique_ptr<log::FrameReader> reader_;
-  EncoderId encoder_id_ = 0;  // 0 while no encoder runs.
-  bool skipping_ = false;     // Discarding frames up to the next segment boundary.
-  pb::Checkpoint skipped_;    // The random access points among those frames.
-  bool has_video_ = true;
-  bool media_session_ended_ = false;
-  bool failed_ = false;
+  State state_;
+  std::unique_ptr<log::FrameReader> reader_;  // Null while paused or failed.
+  pb::Checkpoint submitted_;                  // After the last job.
+  pb::Checkpoint encoded_;                    // After the last completed job.
+  InputTracker input_{context_, encoded_.fps()};
+  EncoderQueue encoder_{context_};
+  std::uint32_t batch_frame_count_ = 0;  // Of the jobs since the last one that ends a chunk.
   bool shares_decoder_ = false;
   bool stops_at_keyframe_ = false;
-  bool is_pausing_ = false;
-  pb::Checkpoint submitted_;  // After the last job.
-  pb::Checkpoint encoded_;    // After the last completed job.
-  std::deque<Job> jobs_;
   Sequence retention_floor_ = 0;
-  MonotonicTime pause_time_ = context_.get_time();
+  Pause pause_{context_.get_time()};
   MonotonicTime progress_time_ = context_.get_time();  // When the encoder was last idle or done.
   pb::Chunk chunk_;                                    // Output that has not been appended.
-  std::optional<MonotonicTime> chunk_start_time_;
-  std::uint32_t chunk_frame_count_ = 0;
+  // Scheduled while a job has completed since the last chunk.
+  Timer chunk_timer_{context_.get_timers(), [this] { append_chunk(); }};
   CheckpointSender checkpoint_sender_{context_, log_id_};
-  std::optional<MonotonicTime> backfill_start_time_;
-  bool has_interrupted_backfill_ = false;  // Since pause_time_.
-  LogIndex session_end_index_ = 0;         // The latest `end_index` of encode_session_tail().
-  LogIndex frame_commit_index_ = 0;
-  MonotonicTime frame_commit_time_ = kDistantPast;
-  std::uint32_t fps_;
+  LogIndex session_end_index_ = 0;  // The latest `end_index` of encode_session_tail().
   Duration encoded_cost_{};
   Duration run_time_{};
   MonotonicTime late_segment_time_ = kDistantPast;  // When a last frame had to queue.

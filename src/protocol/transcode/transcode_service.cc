@@ -60,19 +60,24 @@ void TranscodeService::route_message(const NodeId& source, LogId log_id, pb::Mes
 }
 
 NodeId TranscodeService::find_frame_source(ChannelId channel_id) const {
-  for (auto entry = transcoders_.lower_bound({channel_id, kSourceLog});
-       entry != transcoders_.end() && entry->first.channel_id == channel_id; ++entry) {
-    const Primary* primary = entry->second.find_primary();
-    if (primary != nullptr && primary->is_running()) return primary->get_frame_source();
+  for (const Primary* primary : list_ladder(channel_id)) {
+    if (primary->is_running()) return primary->get_frame_source();
   }
   return {};
 }
 
+TranscodeService::Ladder TranscodeService::list_ladder(ChannelId channel_id) const {
+  Ladder ladder;
+  for (auto entry = transcoders_.lower_bound({channel_id, kSourceLog});
+       entry != transcoders_.end() && entry->first.channel_id == channel_id; ++entry) {
+    if (Primary* primary = entry->second.find_primary()) ladder.push_back(primary);
+  }
+  return ladder;
+}
+
 void TranscodeService::handle_sync_notice(const NodeId& source, const pb::Message& message) {
-  for (auto entry = transcoders_.lower_bound({message.channel_id(), kSourceLog});
-       entry != transcoders_.end() && entry->first.channel_id == message.channel_id(); ++entry) {
-    if (Primary* primary = entry->second.find_primary())
-      primary->handle_sync_notice(source, message);
+  for (Primary* primary : list_ladder(message.channel_id())) {
+    primary->handle_sync_notice(source, message);
   }
 }
 
@@ -88,9 +93,20 @@ void TranscodeService::handle_heartbeat_reply(const NodeId& source, MonotonicTim
 void TranscodeService::handle_encoder_result(EncoderFinished result) {
   for (auto& [log_id, transcoder] : transcoders_) {
     Primary* primary = transcoder.find_primary();
-    if (primary != nullptr && primary->get_encoder_id() == result.encoder_id) {
-      return primary->handle_encoder_result(std::move(result));
-    }
+    if (primary == nullptr || primary->get_encoder_id() != result.encoder_id) continue;
+    primary->handle_encoder_result(std::move(result));
+    return send_chunks(list_ladder(log_id.channel_id));
+  }
+}
+
+// Each replica then gets the chunks of one batch in one burst, and syncs and answers them together.
+// A rendition that is paused, or a chunk behind, is not waited for.
+void TranscodeService::send_chunks(const Ladder& ladder) {
+  for (Primary* primary : ladder) {
+    const auto is_awaited = [&](const Primary* other) {
+      return other->is_encoding_chunk_of(*primary);
+    };
+    if (std::ranges::none_of(ladder, is_awaited)) primary->get_writer().flush_batch();
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <vector>
 
 #include "transcode/cpu_governor.h"
 
@@ -26,6 +27,10 @@ class TranscodeService {
   void fill_report(pb::NodeReport& report) const;
 
  private:
+  using Ladder = std::vector<Primary*>;  // The primaries of one channel on this node.
+
+  [[nodiscard]] Ladder list_ladder(ChannelId channel_id) const;
+  static void send_chunks(const Ladder& ladder);
   void remove_unlisted_standbys();
   void route_message(const NodeId& source, LogId log_id, pb::Message message);
   // Returns the replica that a primary of the channel reads from, or an empty id.

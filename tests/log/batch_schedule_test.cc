@@ -1,0 +1,69 @@
+#include "log/batch_schedule.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+namespace vmesh::log {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+
+pb::ChannelConfig create_config(std::uint32_t cpu_us_per_frame, std::uint32_t width = 0) {
+  pb::ChannelConfig config;
+  config.add_renditions();
+  config.add_renditions()->set_cpu_us_per_frame(cpu_us_per_frame);
+  config.mutable_renditions(1)->set_width(width);
+  return config;
+}
+
+std::vector<int> list_batch_sizes(const BatchSchedule& schedule, int fps, int frame_count) {
+  std::vector<int> sizes;
+  for (int index = 0, start_index = 0; index < frame_count; ++index) {
+    const auto get_offset = [&](int count) { return std::chrono::microseconds(1s) * count / fps; };
+    if (schedule.count_remaining_frames(get_offset(index), get_offset(index + 1)) != 0) continue;
+    sizes.push_back(index + 1 - std::exchange(start_index, index + 1));
+  }
+  return sizes;
+}
+
+TEST(BatchScheduleTest, SlowerEncoderGetsShorterBatches) {
+  EXPECT_THAT(list_batch_sizes({create_config(1000), 30, 500ms}, 30, 60),
+              ElementsAre(15, 15, 15, 11, 3, 1));
+  EXPECT_THAT(list_batch_sizes({create_config(16000), 30, 500ms}, 30, 60),
+              ElementsAre(15, 12, 9, 7, 5, 3, 3, 2, 1, 1, 1, 1));
+}
+
+TEST(BatchScheduleTest, FramesBeyondUsualSegmentEndAreSingle) {
+  EXPECT_THAT(list_batch_sizes({create_config(0), 10, 500ms}, 10, 23),
+              ElementsAre(5, 5, 5, 4, 1, 1, 1, 1));
+}
+
+TEST(BatchScheduleTest, BatchFitsCacheOfSharedDecoder) {
+  EXPECT_THAT(list_batch_sizes({create_config(1000, 1280), 60, 500ms}, 60, 120),
+              Each(testing::Le(12)));
+}
+
+TEST(BatchScheduleTest, NoTakeoverEndsLaterThanOneAtLastFrame) {
+  for (int fps = 1; fps <= 120; ++fps) {
+    for (const double load : {0.0, 0.05, 0.3, 0.48, 0.66}) {
+      const auto config = create_config(static_cast<std::uint32_t>(load * 1e6 / fps));
+      const std::vector<int> sizes =
+          list_batch_sizes({config, std::uint32_t(fps), 500ms}, fps, 2 * fps);
+      ASSERT_EQ(std::reduce(sizes.begin(), sizes.end()), 2 * fps);
+      ASSERT_EQ(sizes.back(), 1);
+      int remaining_count = 2 * fps;
+      for (const int size : sizes) {
+        ASSERT_LE(size, std::max(fps / 2, 1));
+        ASSERT_LE(size - 1 + load * size + load * remaining_count,
+                  remaining_count - 1 + 2 * load + 1e-6)
+            << "fps=" << fps << ", load=" << load;
+        remaining_count -= size;
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace vmesh::log
