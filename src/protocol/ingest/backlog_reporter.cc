@@ -49,7 +49,7 @@ void BacklogReporter::report_backlog(ChannelId channel_id, std::uint64_t session
     has_successor_ = false;
     return watcher_.reset();
   }
-  if (!watcher_) watcher_.emplace(context_, channel_id);
+  if (!watcher_) watcher_.emplace(context_, timer_, channel_id);
   // A node that cannot hear the replicas cannot save its backlog, and must delay nobody.
   watcher_->poll_backlog(is_writing || watcher_->has_quorum() ? session_id : 0);
   if (!has_successor_) read_ahead_start_time_ = context_.get_time();

@@ -15,7 +15,7 @@ class BacklogReporter {
  public:
   static constexpr Duration kMaxReadAhead = 120s;  // Of media, beyond Pacer::kMaxLead.
 
-  explicit BacklogReporter(Context& context) : context_(context) {}
+  BacklogReporter(Context& context, Timer& timer) : context_(context), timer_(timer) {}
 
   void handle_frame(Duration duration, std::size_t byte_count);
   void handle_reply(const NodeId& source, const pb::TailReply& reply);
@@ -31,6 +31,7 @@ class BacklogReporter {
 
  private:
   Context& context_;
+  Timer& timer_;                        // For watcher_.
   std::optional<TailWatcher> watcher_;  // Set while there is a backlog.
   MonotonicTime burst_end_time_ = kDistantPast;
   MonotonicTime retry_time_ = kDistantPast;  // After a publisher has proved to be connected.

@@ -49,7 +49,7 @@ Error create_ended_error() {
 
 void BufferedSession::start_session(const pb::ChannelConfig& /*config*/) {
   contact_time_ = get_context().get_time();
-  update_state();
+  run_update();
 }
 
 void BufferedSession::handle_frame(std::string payload, std::int64_t unix_time_ms) {
@@ -99,13 +99,13 @@ void BufferedSession::update_state() {
         awaits_closing_session_ = false;
         watcher_.reset();  // Its replies precede that session's end or handover.
       }
-      if (!watcher_) watcher_.emplace(get_context(), get_channel_id());
+      if (!watcher_) watcher_.emplace(get_context(), get_update_timer(), get_channel_id());
       advance_watch(*watcher_);
     }
     if (!is_finished()) check_timeouts();
   }
   pace_client();
-  get_client().send_keepalive();
+  get_client().send_keepalive(get_update_timer());
 }
 
 void BufferedSession::pace_client() {
@@ -261,7 +261,7 @@ void BufferedSession::end_or_hand_over() {
 
 bool BufferedSession::try_hand_over() {
   log::Writer& writer = *find_writer();
-  if (!watcher_) watcher_.emplace(get_context(), get_channel_id());
+  if (!watcher_) watcher_.emplace(get_context(), get_update_timer(), get_channel_id());
   watcher_->poll_replicas(/*is_waiting=*/false);
   if (!watcher_->has_quorum()) return true;
   if (!handover_start_time_) handover_start_time_ = get_context().get_time();

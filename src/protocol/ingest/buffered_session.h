@@ -19,8 +19,8 @@ class BufferedSession : public Session {
                   Hello hello, std::function<bool(ChannelId)> has_closing_session)
       : Session(client, context, refusals, std::move(hello)),
         has_closing_session_(std::move(has_closing_session)),
-        input_pacer_(context, {}, /*is_retry=*/false),
-        backlog_(context),
+        input_pacer_(context, get_update_timer(), {}, /*is_retry=*/false),
+        backlog_(context, get_update_timer()),
         connect_time_(
             std::min(get_hello().connect_time.value_or(MonotonicTime::max()), context.get_time())),
         contact_time_(context.get_time()) {}

@@ -21,10 +21,10 @@ void ClientConnection::send_message(MessageType type, std::string body) {
   context_.emit(SendIngest{id_, type, std::move(body)});
 }
 
-void ClientConnection::send_keepalive() {
+void ClientConnection::send_keepalive(Timer& timer) {
   if (!is_open_) return;
   if (context_.get_time() - send_time_ >= kKeepaliveInterval) send_message(kKeepalive);
-  context_.request_tick(send_time_ + kKeepaliveInterval);
+  timer.schedule_by(send_time_ + kKeepaliveInterval);
 }
 
 void ClientConnection::set_paused(bool is_paused) {

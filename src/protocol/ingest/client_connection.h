@@ -23,8 +23,8 @@ class ClientConnection {
   void handle_disconnect() { is_open_ = false; }
 
   void send_message(MessageType type, std::string body = {});
-  // Sends KEEPALIVE if one is due, and requests a tick for the next.
-  void send_keepalive();
+  // Sends KEEPALIVE if one is due, and schedules `timer` for the next.
+  void send_keepalive(Timer& timer);
   void set_paused(bool is_paused);
   void close();
   // Sends ERROR, closes, and logs the error for `channel_id`, which may be 0.

@@ -13,6 +13,7 @@ constexpr Duration kAcquireTimeout = 1500ms;  // A broadcaster waits 2 s for REA
 
 void FrameLogOwner::acquire(std::optional<pb::SessionClaim> claim) {
   candidate_.emplace(context_, LogId{channel_id_, kFrameLog}, std::move(claim));
+  candidate_->set_listener([this] { run_update(); });
   candidate_->probe_until(context_.get_time() + kAcquireTimeout);
 }
 
@@ -22,12 +23,13 @@ void FrameLogOwner::handle_message(const NodeId& source, const pb::Message& mess
     if (const std::optional<log::Grant> grant = candidate_->handle_reply(source, message)) {
       candidate_.reset();
       writer_.emplace(context_, LogId{channel_id_, kFrameLog}, *grant, create_first_record(*grant));
+      writer_->set_listener([this] { run_update(); });
       move_policy_.emplace(context_, channel_id_, grant->move_penalty);
     }
   } else if (writer_ && message.log().has_append_reply()) {
     writer_->handle_append_reply(source, message);
   }
-  update_state();
+  run_update();
 }
 
 void FrameLogOwner::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
@@ -38,8 +40,15 @@ void FrameLogOwner::handle_heartbeat_reply(const NodeId& source, MonotonicTime s
   needs_single_frames_ = lease.needs_single_frames();
 }
 
-void FrameLogOwner::handle_tick() {
+void FrameLogOwner::request_update() {
+  if (!finished_) update_timer_.schedule(context_.get_time());
+}
+
+void FrameLogOwner::run_update() {
   if (finished_) return;
+  // With the slack, a session's frames and keepalives leave this timer no wakeup of its own.
+  const Duration interval = context_.get_settings().heartbeat_interval;
+  update_timer_.schedule(context_.get_time() + interval, writer_ ? interval : Duration::zero());
   update_state();
 }
 
@@ -61,6 +70,7 @@ void FrameLogOwner::release() {
   if (writer_) writer_->release(pb::CAUSE_RELEASED);
   candidate_.reset();
   writer_.reset();
+  request_update();
 }
 
 void FrameLogOwner::finish() {
@@ -68,6 +78,7 @@ void FrameLogOwner::finish() {
     uncommitted_tail_ = writer_->copy_uncommitted_tail();
   release();
   finished_ = true;
+  if (finish_listener_) finish_listener_();
 }
 
 const log::Candidate* FrameLogOwner::find_candidate() const {

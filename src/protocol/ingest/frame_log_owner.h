@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <utility>
 
@@ -16,7 +17,12 @@ class FrameLogOwner {
   virtual void handle_message(const NodeId& source, const pb::Message& message);
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                               const pb::Heartbeat::Lease& lease);
-  void handle_tick();
+  // Has update_state run soon, for a change that this object may not have seen.
+  void request_update();
+  // `listener` runs in finish().
+  void set_finish_listener(std::function<void()> listener) {
+    finish_listener_ = std::move(listener);
+  }
 
   // Releases the lease. The owner may then be destroyed.
   void finish();
@@ -29,7 +35,7 @@ class FrameLogOwner {
   [[nodiscard]] ChannelId get_channel_id() const { return channel_id_; }
 
  protected:
-  explicit FrameLogOwner(Context& context) : context_(context) {}
+  explicit FrameLogOwner(Context& context) : context_(context) { request_update(); }
 
   void set_channel_id(ChannelId channel_id) { channel_id_ = channel_id; }
   // Requires neither a candidate nor a writer.
@@ -46,10 +52,14 @@ class FrameLogOwner {
   bool try_leave_link(Duration input_lag);
   // True if the last reply of a replica said that an encoder has no time to absorb batches.
   [[nodiscard]] bool needs_single_frames() const { return needs_single_frames_; }
-  // Runs after each message and tick.
-  virtual void update_state() = 0;
+  // Calls update_state, and schedules the next call.
+  void run_update();
+  // Within update_state, Timer::schedule_by brings the next call forward.
+  [[nodiscard]] Timer& get_update_timer() { return update_timer_; }
 
  private:
+  // Runs after each message and timeout, and at least once in two heartbeat intervals.
+  virtual void update_state() = 0;
   // Returns the epoch-start record, whose state may differ from that of grant.tail.
   [[nodiscard]] virtual pb::Record create_first_record(const log::Grant& grant) = 0;
 
@@ -61,6 +71,8 @@ class FrameLogOwner {
   log::UncommittedTail uncommitted_tail_;
   bool finished_ = false;
   bool needs_single_frames_ = false;
+  std::function<void()> finish_listener_;
+  Timer update_timer_{context_.get_timers(), [this] { run_update(); }};
 };
 
 }  // namespace vmesh::ingest

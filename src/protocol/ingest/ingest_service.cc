@@ -50,6 +50,7 @@ void IngestService::open_session(const IngestMessage& message) {
     sessions_[message.connection_id] =
         std::make_unique<BufferedSession>(client, context_, refusals_, hello, has_closing_session);
   }
+  watch_owner(*sessions_.at(message.connection_id));
   resolve_channel(hello, [this, connection_id = message.connection_id](Resolution resolution) {
     const auto entry = sessions_.find(connection_id);
     if (entry != sessions_.end()) start_session(*entry->second, resolution);
@@ -127,7 +128,8 @@ void IngestService::resend_tail(Session& session) {
   }
   // An earlier resender has no lease, since this session had a later epoch.
   resenders_.erase(channel_id);
-  resenders_.try_emplace(channel_id, context_, channel_id, hello, std::move(tail));
+  watch_owner(resenders_.try_emplace(channel_id, context_, channel_id, hello, std::move(tail))
+                  .first->second);
 }
 
 void IngestService::handle_channel_change(ChannelId channel_id) {
@@ -137,7 +139,9 @@ void IngestService::handle_channel_change(ChannelId channel_id) {
   const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
   if (config != nullptr && !config->membership().replicas().empty()) {
     for (auto& [connection_id, session] : sessions_) {
-      if (session->get_channel_id() == channel_id) session->check_stream_key(*config);
+      if (session->get_channel_id() != channel_id) continue;
+      session->check_stream_key(*config);
+      session->request_update();
     }
     return;
   }
@@ -167,12 +171,14 @@ void IngestService::handle_heartbeat_reply(const NodeId& source, MonotonicTime s
 }
 
 void IngestService::handle_orphan(const log::OrphanedFrameLog& orphan) {
-  finalizers_.try_emplace(orphan.channel_id, context_, orphan);
+  watch_owner(finalizers_.try_emplace(orphan.channel_id, context_, orphan).first->second);
 }
 
-void IngestService::handle_tick() {
-  visit_owners([](FrameLogOwner& owner) { owner.handle_tick(); });
-  refusals_.handle_tick();
+void IngestService::watch_owner(FrameLogOwner& owner) {
+  owner.set_finish_listener([this] { removal_timer_.schedule(context_.get_time()); });
+}
+
+void IngestService::remove_finished_owners() {
   std::erase_if(resenders_, [](const auto& entry) { return entry.second.is_finished(); });
   for (auto& [connection_id, session] : sessions_) {
     if (session->is_finished()) resend_tail(*session);

@@ -26,9 +26,8 @@ class IngestService {
   void handle_message(const NodeId& source, const pb::Message& message);
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                               const pb::Heartbeat::Lease& lease);
-  // `orphans` are the frame logs for which this node's replicas request finalization.
+  // A replica of this node requests the finalization of `orphan`.
   void handle_orphan(const log::OrphanedFrameLog& orphan);
-  void handle_tick();
 
   [[nodiscard]] bool is_busy() const {
     return !sessions_.empty() || !finalizers_.empty() || !resenders_.empty();
@@ -38,6 +37,8 @@ class IngestService {
   void open_session(const IngestMessage& message);
   void start_session(Session& session, Resolution resolution);
   void resolve_channel(const Hello& hello, std::function<void(Resolution)> callback);
+  void watch_owner(FrameLogOwner& owner);
+  void remove_finished_owners();
   void resend_tail(Session& session);
   // False after a deletion, a recovery or a new key.
   [[nodiscard]] bool may_write(ChannelId channel_id, const Hello& hello) const;
@@ -55,6 +56,7 @@ class IngestService {
   std::map<ConnectionId, std::unique_ptr<Session>> sessions_;
   std::map<ChannelId, OrphanFinalizer> finalizers_;
   std::map<ChannelId, TailResender> resenders_;
+  Timer removal_timer_{context_.get_timers(), [this] { remove_finished_owners(); }};
 };
 
 }  // namespace vmesh::ingest

@@ -42,7 +42,7 @@ void NativeSession::start_session(const pb::ChannelConfig& config) {
     return refuse_closed(*end);
   if (!get_hello().previous_session_id) return claim_log(nullptr);
   start_time_ = get_context().get_time();
-  advance_continuation(watcher_.emplace(get_context(), get_channel_id()));
+  advance_continuation(watcher_.emplace(get_context(), get_update_timer(), get_channel_id()));
 }
 
 void NativeSession::handle_message(const NodeId& source, const pb::Message& message) {
@@ -163,7 +163,7 @@ void NativeSession::update_state() {
   if (!get_client().is_open() && find_writer() != nullptr) record_disconnect(*find_writer());
   if (!get_client().is_open() && (find_writer() == nullptr || find_writer()->is_all_committed()))
     finish();
-  get_client().send_keepalive();
+  get_client().send_keepalive(get_update_timer());
 }
 
 void NativeSession::record_disconnect(log::Writer& writer) {
@@ -214,7 +214,7 @@ bool NativeSession::poll_session_expiry(const pb::FrameState& state) {
                                     get_context().get_time() - get_frame_time() < kResumeTimeout)) {
     return false;
   }
-  if (!watcher_) watcher_.emplace(get_context(), get_channel_id());
+  if (!watcher_) watcher_.emplace(get_context(), get_update_timer(), get_channel_id());
   watcher_->poll_replicas(/*is_waiting=*/false);
   return watcher_->is_silent_for(get_context().get_settings().session_timeout);
 }

@@ -60,8 +60,9 @@ Duration get_frame_duration(const pb::FrameState& previous, const pb::FrameState
 
 }  // namespace
 
-Pacer::Pacer(Context& context, const pb::FrameState& state, bool is_retry)
+Pacer::Pacer(Context& context, Timer& timer, const pb::FrameState& state, bool is_retry)
     : context_(context),
+      timer_(timer),
       unix_time_ms_(context.get_unix_time_ms()),
       lead_(get_initial_lead(state, unix_time_ms_, is_retry)),
       byte_count_(get_initial_byte_count(state, unix_time_ms_)) {}
@@ -92,7 +93,7 @@ bool Pacer::accepts_lead(Duration extra_lead) {
   const Duration delay =
       std::max(lead_ - max_lead, from_seconds((byte_count_ - kBurstBytes) / kMaxBytesPerSecond));
   if (delay <= Duration::zero()) return true;
-  context_.request_tick(context_.get_time() + delay);
+  timer_.schedule_by(context_.get_time() + delay);
   return false;
 }
 

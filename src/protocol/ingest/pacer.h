@@ -19,7 +19,7 @@ class Pacer {
 
   // `state` is the log's at READY. `is_retry` means that earlier connections of this publisher have
   // failed, so it may have a backlog even if its session has no frame yet.
-  Pacer(Context& context, const pb::FrameState& state, bool is_retry);
+  Pacer(Context& context, Timer& timer, const pb::FrameState& state, bool is_retry);
 
   // Counts the frame of `byte_count` bytes that turns `previous` into `state`, and sets
   // state.schedule_unix_time_ms, state.lead_ms and state.burst_byte_count.
@@ -27,7 +27,7 @@ class Pacer {
   // Counts a frame that is not in the log.
   void add_input(Duration duration, std::size_t byte_count, std::size_t audio_packet_count);
 
-  // False while the connection must not be read. Requests a tick for the end of that time.
+  // False while the connection must not be read. Schedules `timer` for the end of that time.
   // `is_in_group` permits a little more lead, for the B-frames of the last picture.
   [[nodiscard]] bool accepts_frame(bool is_in_group = false);
   // The same, with a limit of kMaxLead + `extra_lead`.
@@ -40,6 +40,7 @@ class Pacer {
   void apply_elapsed_time();
 
   Context& context_;
+  Timer& timer_;
   std::int64_t unix_time_ms_;  // At which the two values below hold.
   Duration lead_;              // Negative for a backlog.
   double byte_count_;          // Received ahead of kMaxBytesPerSecond.

@@ -28,10 +28,10 @@ void RefusalReporter::report_refusal(const std::string& channel, const Error& er
   refusal.set_message(sanitize_text(error.get_message()));
   refusal.set_node(context_.get_node_id());
   refusal.set_unix_time_ms(context_.get_unix_time_ms());
-  handle_tick();
+  send_reports();
 }
 
-void RefusalReporter::handle_tick() {
+void RefusalReporter::send_reports() {
   for (auto entry = channels_.begin(); entry != channels_.end();) {
     auto& [channel_id, channel] = *entry;
     if (!channel.throttle.try_acquire(context_.get_time(), kReportInterval)) {
@@ -43,6 +43,7 @@ void RefusalReporter::handle_tick() {
       entry = channels_.erase(entry);
     }
   }
+  if (!channels_.empty()) timer_.schedule_by(context_.get_time() + kReportInterval / 4);
 }
 
 }  // namespace vmesh::ingest

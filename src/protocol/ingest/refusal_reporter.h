@@ -16,9 +16,10 @@ class RefusalReporter {
 
   // Ignores a channel that the directory lacks.
   void report_refusal(const std::string& channel, const Error& error);
-  void handle_tick();
 
  private:
+  void send_reports();
+
   struct Channel {
     pb::LogMessage pending;
     Throttle throttle;
@@ -26,6 +27,7 @@ class RefusalReporter {
 
   Context& context_;
   std::map<ChannelId, Channel> channels_;  // Those with a recent report.
+  Timer timer_{context_.get_timers(), [this] { send_reports(); }};
 };
 
 }  // namespace vmesh::ingest

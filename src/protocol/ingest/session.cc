@@ -58,7 +58,7 @@ void Session::handle_client_message(IngestMessage message) {
                   message.type, message.body.size(),
                   is_streaming ? "FRAME or an empty END" : "none until the node answers");
     }
-    update_state();
+    run_update();
   } catch (const Error& error) {
     refuse(error);
   }
@@ -87,6 +87,12 @@ void Session::handle_resolution(Resolution resolution) {
     return refuse(*refusal);
   set_channel_id(config->id());
   start_session(*config);
+  request_update();
+}
+
+void Session::handle_disconnect() {
+  client_.handle_disconnect();
+  request_update();
 }
 
 void Session::check_stream_key(const pb::ChannelConfig& config) {
@@ -250,6 +256,7 @@ void Session::refuse(const Error& error, std::optional<std::uint64_t> next_frame
     refusals_.report_refusal(hello_.channel, error);
   }
   if (client_.is_open() && !is_retryable(error)) refusal_code_ = error.get_code();
+  if (client_.is_open()) request_update();
   client_.refuse(error, get_channel_id(), next_frame_index);
 }
 

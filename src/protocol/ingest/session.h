@@ -23,7 +23,7 @@ class Session : public FrameLogOwner {
   void handle_client_message(IngestMessage message);
   // Takes the result of resolving the HELLO's channel.
   void handle_resolution(Resolution resolution);
-  void handle_disconnect() { client_.handle_disconnect(); }
+  void handle_disconnect();
 
   [[nodiscard]] const Hello& get_hello() const { return hello_; }
   // Refuses the broadcaster unless its key is that of `config`.
@@ -77,7 +77,7 @@ class Session : public FrameLogOwner {
 
   // Call before the first frame after `state`. See Pacer for `is_retry`.
   void start_pacing(const pb::FrameState& state, bool is_retry) {
-    pacer_.emplace(get_context(), state, is_retry);
+    pacer_.emplace(get_context(), get_update_timer(), state, is_retry);
   }
   [[nodiscard]] Pacer& get_pacer() { return pacer_.value(); }
 

@@ -63,7 +63,7 @@ void TailResender::update_state() {
     if (candidate->is_probing() || candidate->is_requesting()) return;
     release();
   }
-  if (!watcher_) watcher_.emplace(get_context(), get_channel_id());
+  if (!watcher_) watcher_.emplace(get_context(), get_update_timer(), get_channel_id());
   watcher_->poll_replicas(/*is_waiting=*/false);
   if (!watcher_->has_quorum()) return;
   if (!is_own_tail(watcher_->get_tail())) return finish();

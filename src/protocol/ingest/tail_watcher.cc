@@ -28,9 +28,10 @@ void TailWatcher::poll_backlog(std::uint64_t session_id) {
 }
 
 void TailWatcher::send_request(pb::TailRequest request) {
-  const Duration interval = context_.get_settings().heartbeat_interval;
-  if (!poll_throttle_.try_acquire(context_.get_time(), interval)) return;
-  context_.request_tick(context_.get_time() + interval);
+  const bool is_due = context_.get_time() >= next_poll_time_;
+  if (is_due) next_poll_time_ = context_.get_time() + context_.get_settings().heartbeat_interval;
+  timer_.schedule_by(next_poll_time_);
+  if (!is_due) return;
   request.set_token(token_);
   request.set_needs_history(!vmesh::has_quorum(
       get_membership(), [&](const NodeId& id) { return history_sources_.contains(id); }));

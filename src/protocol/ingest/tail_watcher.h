@@ -11,8 +11,12 @@ namespace vmesh::ingest {
 // Polls the replicas for the end of a frame log. The directory must list the channel.
 class TailWatcher {
  public:
-  TailWatcher(Context& context, ChannelId channel_id)
-      : context_(context), channel_id_(channel_id), token_(context.generate_token()) {}
+  // Each poll schedules `timer` for the next one.
+  TailWatcher(Context& context, Timer& timer, ChannelId channel_id)
+      : context_(context),
+        timer_(timer),
+        channel_id_(channel_id),
+        token_(context.generate_token()) {}
 
   // With `is_waiting`, the replicas list this node as that of a waiting publisher. See
   // pb::TailRequest.
@@ -68,9 +72,10 @@ class TailWatcher {
   [[nodiscard]] const pb::Membership& get_membership() const;
 
   Context& context_;
+  Timer& timer_;
   ChannelId channel_id_;
   std::uint64_t token_;
-  Throttle poll_throttle_;
+  MonotonicTime next_poll_time_ = kDistantPast;
   std::map<NodeId, Reply> replies_;
   pb::LogSummary tail_;
   std::set<NodeId> history_sources_;  // A replica that has just restarted knows little.

@@ -6,7 +6,6 @@
 #include "core/channel.h"
 #include "core/merges.h"
 #include "log/link_delay.h"
-#include "runtime/busy_tick.h"
 
 namespace vmesh::log {
 namespace {
@@ -14,6 +13,8 @@ namespace {
 constexpr std::size_t kWindowRecordCount = 128;  // Half of it holds a batch at 120 frames/s.
 constexpr std::size_t kMaxBufferedBytes = 8 << 20;
 constexpr Duration kRenewalInterval = 1s;
+constexpr Duration kMaxRenewalInterval = 1800ms;
+constexpr Duration kLateReviewInterval = 10ms;  // While committed records are late.
 constexpr int kMaxBackoffFactor = 8;
 
 // True if the last merge has replaced `position` of the frame log.
@@ -96,6 +97,7 @@ void FrameReader::observe_commit(Position commit) {
       (due_times_.empty() || due_index > due_times_.back().first)) {
     due_times_.emplace_back(due_index, context_.get_time());
   }
+  schedule_timeout();
 }
 
 void FrameReader::handle_sync_notice(const NodeId& replica, const pb::Message& message) {
@@ -120,10 +122,23 @@ void FrameReader::handle_heartbeat_reply(const NodeId& replica, const pb::Heartb
   review_source();
 }
 
-void FrameReader::handle_tick() {
-  review_source();
-  if (!due_times_.empty()) request_busy_tick(context_);
+void FrameReader::renew_early() {
   if (context_.get_time() - request_time_ >= kRenewalInterval) send_request(false);
+}
+
+void FrameReader::schedule_timeout() {
+  timer_.schedule(request_time_ + kMaxRenewalInterval);
+  if (due_times_.empty()) return;
+  // A notice often precedes its records, and no retry interval is shorter than this.
+  const MonotonicTime late_time =
+      due_times_.front().second + context_.get_settings().heartbeat_interval;
+  timer_.schedule_by(std::max(late_time, review_time_ + kLateReviewInterval));
+}
+
+void FrameReader::handle_timeout() {
+  review_source();
+  renew_early();
+  schedule_timeout();
 }
 
 const NodeId* FrameReader::find_alternative(LogIndex index) const {
@@ -142,7 +157,7 @@ const NodeId* FrameReader::find_alternative(LogIndex index) const {
 }
 
 void FrameReader::review_source() {
-  const MonotonicTime now = context_.get_time();
+  const MonotonicTime now = review_time_ = context_.get_time();
   const bool is_behind = !due_times_.empty();
   const NodeId* alternative = find_alternative(get_next_uncommitted_index() - (is_behind ? 0 : 1));
   // The backoff keeps a congested link of this node from carrying every record several times.
@@ -207,6 +222,7 @@ void FrameReader::send_request(bool rewind) {
   request.set_rewind(rewind);
   context_.send(source_, std::move(message), Lane::kStream,
                 rewind ? Urgency::kAwaited : Urgency::kAhead);
+  schedule_timeout();
 }
 
 void FrameReader::unsubscribe() {

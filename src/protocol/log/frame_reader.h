@@ -28,7 +28,8 @@ class FrameReader {
   void handle_reply(pb::ReadReply reply);
   void handle_sync_notice(const NodeId& replica, const pb::Message& message);
   void handle_heartbeat_reply(const NodeId& replica, const pb::Heartbeat::Lease& lease);
-  void handle_tick();
+  // Renews the subscription if that is due soon. Call when a packet goes to the source anyway.
+  void renew_early();
 
   // Discards the records before `index`. Returns false, and changes nothing, if `index` has been
   // popped or lies beyond the next record to commit.
@@ -60,6 +61,8 @@ class FrameReader {
   void observe_commit(Position commit);
   // Returns the replica with the best link that is not the source and holds `index`, or null.
   [[nodiscard]] const NodeId* find_alternative(LogIndex index) const;
+  void schedule_timeout();
+  void handle_timeout();
   void review_source();
   void switch_source(const NodeId& replica);
   void send_request(bool rewind);
@@ -83,7 +86,9 @@ class FrameReader {
   MonotonicTime progress_time_;  // Of the last committed record or rewind.
   MonotonicTime rewind_time_;
   MonotonicTime request_time_;
+  MonotonicTime review_time_ = kDistantPast;
   int backoff_factor_ = 1;  // Doubles with each rewind, until they stop and the reader catches up.
+  Timer timer_{context_.get_timers(), [this] { handle_timeout(); }};
 };
 
 }  // namespace vmesh::log

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "codec/media_config.h"
 #include "core/channel.h"
+#include "log/batch_schedule.h"
 
 namespace vmesh::log {
 namespace {
@@ -16,10 +16,8 @@ constexpr Duration kDurationRecovery = 50ms;
 
 // Returns the duration of the frames of the segment in progress.
 Duration get_segment_progress(const pb::FrameState& state) {
-  if (state.segment_frame_count() == 0 || state.fps() == 0) return {};
-  if (!state.has_media()) return state.segment_frame_count() * Duration(1s) / state.fps();
-  return (state.media().end_time() - state.media().segment_start_time()) * Duration(1s) /
-         codec::kTicksPerSecond;
+  if (state.segment_frame_count() == 0) return {};
+  return get_segment_duration(state, state.segment_frame_count());
 }
 
 Duration get_segment_progress(const pb::LogState& state) {

@@ -24,34 +24,6 @@ constexpr Duration kMinTickInterval = 1ms;
 constexpr Duration kIdleTickInterval = 250ms;
 constexpr Duration kDirectoryReleaseInterval = 5s;
 
-// True if a tick may have to continue what the input starts in a log. The inputs of a steady
-// broadcast need none: their handlers request a tick when something is amiss.
-bool needs_tick(const pb::Message& message) {
-  switch (message.log().body_case()) {
-    case pb::LogMessage::kHeartbeat:
-    case pb::LogMessage::kHeartbeatReply:
-    case pb::LogMessage::kAppendRequest:
-    case pb::LogMessage::kAppendReply:
-    case pb::LogMessage::kSyncNotice:
-    case pb::LogMessage::kReadRequest:
-    case pb::LogMessage::kReadReply:
-    case pb::LogMessage::kPeerStatus:
-    case pb::LogMessage::kStandbyCheckpoint:
-    case pb::LogMessage::kStandbyStatus:
-      return false;
-    default:
-      return true;
-  }
-}
-
-bool needs_tick(const Input& input) {
-  return std::visit(
-      Overloaded{[](const PeerMessage& peer) { return needs_tick(peer.message); },
-                 [](const IngestMessage& message) { return message.type != ingest::kFrame; },
-                 [](const IngestClosed&) { return true; }, [](const auto&) { return false; }},
-      input);
-}
-
 }  // namespace
 
 // Owns the state machines, and routes each input to the one that it concerns.
@@ -62,8 +34,7 @@ class LogCore::Services {
       : context_(std::move(settings), seed, now),
         agent_(context_, recovered.directory, [this] { return create_report(); }),
         replicas_(context_, recovered,
-                  [this](const log::OrphanedFrameLog& orphan) { ingest_.handle_orphan(orphan); }),
-        next_heartbeat_time_(now) {
+                  [this](const log::OrphanedFrameLog& orphan) { ingest_.handle_orphan(orphan); }) {
     for (const pb::NodeInfo& controller : context_.get_settings().controllers) {
       context_.emit(UpdatePeer{controller});
     }
@@ -72,7 +43,6 @@ class LogCore::Services {
   std::vector<Effect> handle(Input input, MonotonicTime now) {
     context_.set_time(now);
     apply_directory_changes();
-    is_tick_needed_ |= needs_tick(input);
     dispatch(std::move(input));
     return finish_input();
   }
@@ -87,12 +57,9 @@ class LogCore::Services {
   [[nodiscard]] LogUpdates take_updates() { return publisher_.take_updates(); }
 
   [[nodiscard]] MonotonicTime get_next_tick_time() const {
-    const bool has_logs = transcoders_.is_busy() || ingest_.is_busy();
-    const bool is_busy =
-        (has_logs && is_tick_needed_) || channel_status_.is_busy() || context_.is_stopping();
+    const bool is_busy = channel_status_.is_busy() || context_.is_stopping();
     MonotonicTime time = std::min(context_.get_tick_request(),
                                   tick_time_ + (is_busy ? kBusyTickInterval : kIdleTickInterval));
-    if (has_logs) time = std::min(time, next_heartbeat_time_);
     return std::max({time, tick_time_ + min_tick_interval_, context_.get_time()});
   }
 
@@ -149,7 +116,6 @@ class LogCore::Services {
     apply_directory_changes();
     run_slack_timers();
     std::vector<Effect> effects = context_.drain_effects([this](pb::Message message) {
-      is_tick_needed_ |= needs_tick(message);
       handle_message(context_.get_node_id(), std::move(message));
     });
     for (const Effect& effect : effects) {
@@ -172,7 +138,6 @@ class LogCore::Services {
                      });
                    },
                    [&](ConfigReceived& config) {
-                     is_tick_needed_ = true;
                      handle_message(context_.get_node_id(), std::move(config.message));
                    },
                    [&](DeliveryStatus& status) {
@@ -310,7 +275,7 @@ class LogCore::Services {
         kMinTickInterval, std::min(context_.get_link(context_.get_node_id()).processing_delay,
                                    context_.get_settings().lease_duration) /
                               4);
-    is_tick_needed_ = false;
+    context_.update_saturation();
     if (release_throttle_.try_acquire(now, kDirectoryReleaseInterval)) {
       context_.get_directory().release_unused_entries();
     }
@@ -318,14 +283,9 @@ class LogCore::Services {
     agent_.handle_tick();
     apply_directory_changes();
     replicas_.handle_tick();
-    transcoders_.handle_tick();
-    ingest_.handle_tick();
     channel_status_.handle_tick();
     isolation_.handle_tick();
     drain_.handle_tick(transcoders_.is_busy() || ingest_.is_busy());
-    // Half a tick of tolerance keeps the mean interval exact when ticks run slightly late.
-    const bool is_periodic = now + kBusyTickInterval / 2 >= next_heartbeat_time_;
-    if (is_periodic) next_heartbeat_time_ = now + context_.get_settings().heartbeat_interval;
   }
 
   Context context_;
@@ -343,8 +303,6 @@ class LogCore::Services {
   IsolationMonitor isolation_{context_};
   MonotonicTime tick_time_ = kDistantPast;
   Duration min_tick_interval_ = kMinTickInterval;
-  MonotonicTime next_heartbeat_time_;
-  bool is_tick_needed_ = false;
   Throttle release_throttle_;
 };
 

@@ -13,6 +13,7 @@ namespace vmesh::transcode {
 namespace {
 
 constexpr Duration kSampleInterval = 250ms;
+constexpr Duration kSampleSlack = 750ms;  // While the node has the CPU time for its primaries.
 // An encoder is starved if it has been lagging for this long, which also measures the capacity.
 constexpr Duration kStarvationTime = 750ms;
 // A pause withdraws a rendition for many seconds, so a brief starvation does not cause one.
@@ -37,6 +38,15 @@ bool is_protocol_thread_late(const Context& context) {
 }
 
 }  // namespace
+
+CpuGovernor::CpuGovernor(Context& context, Transcoders& transcoders)
+    : context_(context), transcoders_(transcoders) {
+  sample_timer_.schedule(context_.get_time(), kSampleSlack);
+}
+
+void CpuGovernor::handle_takeover() {
+  sample_timer_.schedule_by(context_.get_time() + kSampleInterval);
+}
 
 bool CpuGovernor::is_starved() const {
   // Around a saturation, encoders also wait for the protocol thread, which says little about them.
@@ -107,9 +117,7 @@ std::vector<LogId> CpuGovernor::rank_primaries() const {
   return log_ids;
 }
 
-void CpuGovernor::handle_tick() {
-  context_.update_saturation();
-  if (!sample_throttle_.try_acquire(context_.get_time(), kSampleInterval)) return;
+void CpuGovernor::take_sample() {
   assign_decoder_costs();
   measure_capacity();
   if (context_.is_saturated()) {
@@ -119,6 +127,14 @@ void CpuGovernor::handle_tick() {
   shed_load();
   restore_load();
   update_shedding();
+  const bool is_urgent =
+      context_.refuses_broadcasts() || get_spare_cores() < 0 ||
+      std::ranges::any_of(transcoders_, [&](const auto& entry) {
+        const Primary* primary = entry.second.find_primary();
+        return primary != nullptr && (!primary->is_running() || !is_settled(entry.second));
+      });
+  sample_timer_.schedule(context_.get_time() + kSampleInterval,
+                         is_urgent ? Duration::zero() : kSampleSlack);
 }
 
 // The paused renditions get free CPU time before a new broadcast does.

@@ -17,10 +17,10 @@ using Transcoders = std::map<LogId, Transcoder>;
 // top of the ladder. The source and the lowest rendition never pause.
 class CpuGovernor {
  public:
-  CpuGovernor(Context& context, Transcoders& transcoders)
-      : context_(context), transcoders_(transcoders) {}
+  CpuGovernor(Context& context, Transcoders& transcoders);
 
-  void handle_tick();
+  // The node has become a primary.
+  void handle_takeover();
 
   [[nodiscard]] double get_spare_cores() const { return get_capacity() - get_load(); }
   // Offers no cores while messages wait for this node's protocol thread.
@@ -50,6 +50,7 @@ class CpuGovernor {
   // Returns the settled primaries in the order in which they are shed: from the top of the ladder,
   // and within a level the least watched first.
   [[nodiscard]] std::vector<LogId> rank_primaries() const;
+  void take_sample();
   void assign_decoder_costs();
   void measure_capacity();
   void pause_rendition(LogId log_id, std::string cause);
@@ -63,7 +64,7 @@ class CpuGovernor {
   Context& context_;
   Transcoders& transcoders_;
   std::map<LogId, Sample> samples_;
-  Throttle sample_throttle_;
+  Timer sample_timer_{context_.get_timers(), [this] { take_sample(); }};
   Work total_work_;  // Of all primaries so far.
   std::deque<std::pair<MonotonicTime, Work>> work_history_;
   Duration max_backlog_{};  // Of the starved encoders.

@@ -137,15 +137,25 @@ void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_ti
   submit_jobs();
 }
 
-void Primary::handle_tick() {
+void Primary::send_chunks() {
+  writer_.flush_batch();
+  if (reader_) reader_->renew_early();
+}
+
+bool Primary::is_steady() const {
+  const Duration budget = context_.get_settings().lease_duration;
+  const bool is_late = reader_ && std::max(get_backlog(), 4 * reader_->get_lag()) > budget;
+  return !is_late && !move_policy_.is_lagging({}) && !std::holds_alternative<Backfilling>(state_) &&
+         std::ranges::none_of(off_air_replies_, [](const auto& entry) { return entry.second; });
+}
+
+void Primary::review_state() {
   update_single_frame_request();
-  if (reader_) reader_->handle_tick();
   const Duration backlog = reader_ ? get_lag() : Duration::zero();
   const Duration input_lag = reader_ ? reader_->get_lag() : Duration::zero();
   move_policy_.record_lag(std::max(input_lag, writer_.get_commit_lag()), backlog);
   // Replicas exempt a paused rendition from progress_timeout, also while it backfills.
-  if (encoder_.get_jobs().empty() && !has_failed()) progress_time_ = context_.get_time();
-  if (encoded_.paused() &&
+  if (encoded_.paused() && (!encoder_.get_jobs().empty() || has_failed()) &&
       context_.get_time() - progress_time_ > context_.get_settings().progress_timeout) {
     context_.report({.name = "lease_lost",
                      .log_id = log_id_,
@@ -293,6 +303,7 @@ void Primary::submit_job(pb::Record record) {
   if (job.input.ends_segment && encoder_.get_jobs().size() >= kMinLateJobCount &&
       encoder_.get_utilization(input_.get_fps()) > get_schedule().get_encoder_load()) {
     late_segment_time_ = context_.get_time();
+    update_single_frame_request();
   }
   queue_job(std::move(job));
   if (!encoder_.get_jobs().front().runs_encoder) complete_job({});
@@ -322,6 +333,7 @@ void Primary::queue_job(Job job) {
                             .width = get_config().width(),
                             .height = get_config().height()});
   }
+  if (encoder_.get_jobs().empty()) progress_time_ = context_.get_time();
   job.input.has_backlog = get_lag() > kAccelerationLag;
   encoder_.add_job(std::move(job));
 }

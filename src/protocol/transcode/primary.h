@@ -32,10 +32,13 @@ class Primary {
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                               const pb::Heartbeat::Lease& lease);
   void handle_sync_notice(const NodeId& source, const pb::Message& message);
-  // A chunk that ends no segment or part then waits for Writer::flush_batch, so that it can leave
+  // A chunk that ends no segment or part then waits for send_chunks, so that it can leave
   // with those of the channel's other renditions. It waits no longer than the schedule gives them.
   void handle_encoder_result(EncoderFinished result);
-  void handle_tick();
+  // Sends the chunks that wait.
+  void send_chunks();
+  // Samples the lag, and advances what no message does. Call often unless is_steady().
+  void review_state();
 
   // Commits a pause. The primary keeps its lease, and stops encoding. It first finishes a segment
   // that has a part, since viewers may be playing that.
@@ -63,6 +66,8 @@ class Primary {
     return encoder_.is_encoding_chunk(other.writer_.get_state().checkpoint().input_index());
   }
   [[nodiscard]] bool is_running() const { return reader_ != nullptr; }
+  // False while the primary lags or backfills, or its broadcast ends.
+  [[nodiscard]] bool is_steady() const;
   [[nodiscard]] bool is_pausing() const { return std::holds_alternative<Pausing>(state_); }
   // True if received frames wait for the encoder. Otherwise, and during a replay, a growing backlog
   // says nothing about the CPU.

@@ -6,6 +6,11 @@
 #include "core/channel.h"
 
 namespace vmesh::transcode {
+namespace {
+
+constexpr Duration kRemovalInterval = 100ms;
+
+}  // namespace
 
 void TranscodeService::handle_channel_change(ChannelId channel_id) {
   const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
@@ -17,6 +22,7 @@ void TranscodeService::handle_channel_change(ChannelId channel_id) {
       unlisted_log_ids_.erase(entry->first);
       entry = transcoders_.erase(entry);
     } else {
+      entry->second.handle_channel_change();
       unlisted_log_ids_.insert(entry++->first);
     }
   }
@@ -35,6 +41,8 @@ void TranscodeService::remove_unlisted_standbys() {
   std::erase_if(unlisted_log_ids_, [&](LogId log_id) {
     return !transcoders_.at(log_id).is_busy() && transcoders_.erase(log_id) != 0;
   });
+  if (unlisted_log_ids_.empty()) return;
+  removal_timer_.schedule(context_.get_time() + kRemovalInterval, kRemovalInterval);
 }
 
 void TranscodeService::handle_message(const NodeId& source, pb::Message message) {
@@ -53,8 +61,10 @@ void TranscodeService::route_message(const NodeId& source, LogId log_id, pb::Mes
           ? governor_.create_offer()
           : pb::CoreOffer();
   if (message.log().has_lease_reply()) {
-    return transcoder->second.handle_lease_reply(source, message,
-                                                 find_frame_source(log_id.channel_id));
+    const bool was_primary = transcoder->second.find_primary() != nullptr;
+    transcoder->second.handle_lease_reply(source, message, find_frame_source(log_id.channel_id));
+    if (!was_primary && transcoder->second.find_primary() != nullptr) governor_.handle_takeover();
+    return;
   }
   transcoder->second.handle_message(source, std::move(message), offer);
 }
@@ -76,25 +86,24 @@ TranscodeService::Ladder TranscodeService::list_ladder(ChannelId channel_id) con
 }
 
 void TranscodeService::handle_sync_notice(const NodeId& source, const pb::Message& message) {
-  for (Primary* primary : list_ladder(message.channel_id())) {
-    primary->handle_sync_notice(source, message);
+  for (auto entry = transcoders_.lower_bound({message.channel_id(), kSourceLog});
+       entry != transcoders_.end() && entry->first.channel_id == message.channel_id(); ++entry) {
+    entry->second.handle_sync_notice(source, message);
   }
 }
 
-void TranscodeService::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
+void TranscodeService::handle_heartbeat_reply(const NodeId& source, MonotonicTime renewal_time,
                                               const pb::Heartbeat::Lease& lease) {
   const auto transcoder = transcoders_.find({lease.channel_id(), lease.log_number()});
   if (transcoder == transcoders_.end()) return;
-  if (Primary* primary = transcoder->second.find_primary()) {
-    primary->handle_heartbeat_reply(source, send_time, lease);
-  }
+  transcoder->second.handle_heartbeat_reply(source, renewal_time, lease);
 }
 
 void TranscodeService::handle_encoder_result(EncoderFinished result) {
   for (auto& [log_id, transcoder] : transcoders_) {
     Primary* primary = transcoder.find_primary();
     if (primary == nullptr || primary->get_encoder_id() != result.encoder_id) continue;
-    primary->handle_encoder_result(std::move(result));
+    transcoder.handle_encoder_result(std::move(result));
     return send_chunks(list_ladder(log_id.channel_id));
   }
 }
@@ -106,14 +115,8 @@ void TranscodeService::send_chunks(const Ladder& ladder) {
     const auto is_awaited = [&](const Primary* other) {
       return other->is_encoding_chunk_of(*primary);
     };
-    if (std::ranges::none_of(ladder, is_awaited)) primary->get_writer().flush_batch();
+    if (std::ranges::none_of(ladder, is_awaited)) primary->send_chunks();
   }
-}
-
-void TranscodeService::handle_tick() {
-  for (auto& [log_id, transcoder] : transcoders_) transcoder.handle_tick();
-  remove_unlisted_standbys();
-  governor_.handle_tick();
 }
 
 bool TranscodeService::is_busy() const {

@@ -17,10 +17,9 @@ class TranscodeService {
   void handle_message(const NodeId& source, pb::Message message);
   // `message` is a replica's notice about a frame log.
   void handle_sync_notice(const NodeId& source, const pb::Message& message);
-  void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
+  void handle_heartbeat_reply(const NodeId& source, MonotonicTime renewal_time,
                               const pb::Heartbeat::Lease& lease);
   void handle_encoder_result(EncoderFinished result);
-  void handle_tick();
 
   [[nodiscard]] bool is_busy() const;
   // Sets primaries and cpu_overloaded.
@@ -41,6 +40,7 @@ class TranscodeService {
   // Transcoders that the candidates no longer list, and that hold or request the lease. A
   // controller with stale reports can drop the holder, and lists it again after its next report.
   std::set<LogId> unlisted_log_ids_;
+  Timer removal_timer_{context_.get_timers(), [this] { remove_unlisted_standbys(); }};
   CpuGovernor governor_;
 };
 

@@ -12,6 +12,10 @@
 namespace vmesh::transcode {
 namespace {
 
+// A steady primary is reviewed with the next input after this time, and has no wakeup of its own.
+constexpr Duration kSteadyReviewInterval = 250ms;
+constexpr Duration kSteadyReviewSlack = 500ms;
+constexpr Duration kUrgentReviewInterval = 20ms;
 constexpr Duration kOfferLifetime = 3s;
 constexpr Duration kConnectionInterval = 10s;
 constexpr Duration kReacquireTimeout = 200ms;
@@ -54,6 +58,7 @@ void Transcoder::handle_message(const NodeId& source, pb::Message message,
   if (primary_) {
     primary_->handle_message(source, std::move(message));
     if (move_start_time_) advance_move();
+    schedule_review();
   } else if (body.has_standby_checkpoint()) {
     store_checkpoint(body.standby_checkpoint(), {});
     send_status(source, offer, false);
@@ -90,7 +95,7 @@ void Transcoder::handle_lease_reply(const NodeId& replica, const pb::Message& me
   if (primary_) return;
   const pb::LeaseReply& reply = message.log().lease_reply();
   if (reply.result() == pb::LeaseReply::RESULT_EXPIRING) {
-    expiry_notice_time_ = context_.get_time();
+    prefetch_timer_.schedule(context_.get_time() + context_.get_settings().lease_duration / 2);
     if (prefetch_reader_ || context_.is_draining()) return;
     prefetch_reader_ =
         std::make_unique<log::FrameReader>(context_, log_id_, reply.resume_index(), replica);
@@ -104,7 +109,9 @@ void Transcoder::handle_lease_reply(const NodeId& replica, const pb::Message& me
   store_checkpoint(grant->tail.state().checkpoint(), "lease_grant");
   primary_ = std::make_unique<Primary>(context_, log_id_, *grant, std::move(prefetch_reader_),
                                        frame_source.empty() ? grant->tail_source : frame_source);
-  acquisition_time_ = context_.get_time();
+  primary_->get_writer().set_listener([this] { review_primary(); });
+  acquisition_time_ = review_time_ = context_.get_time();
+  schedule_review();
   acquisition_cause_ = grant->cause;
   // The standbys have just failed to take the lease, so it does not return to them at once.
   if (context_.is_draining()) primary_->get_move_policy().raise_penalty();
@@ -139,14 +146,40 @@ void Transcoder::send_status(const NodeId& primary, const pb::CoreOffer& offer,
   context_.send(primary, std::move(reply), accepts_handover ? Lane::kStream : Lane::kDatagram);
 }
 
-void Transcoder::handle_tick() {
-  if (!primary_) {
-    if (context_.get_time() - expiry_notice_time_ >= context_.get_settings().lease_duration / 2) {
-      prefetch_reader_.reset();
-    }
-    return;
+void Transcoder::handle_sync_notice(const NodeId& source, const pb::Message& message) {
+  if (primary_) primary_->handle_sync_notice(source, message);
+  schedule_review();
+}
+
+void Transcoder::handle_heartbeat_reply(const NodeId& source, MonotonicTime renewal_time,
+                                        const pb::Heartbeat::Lease& lease) {
+  if (primary_) primary_->handle_heartbeat_reply(source, renewal_time, lease);
+  schedule_review();
+}
+
+void Transcoder::handle_encoder_result(EncoderFinished result) {
+  primary_->handle_encoder_result(std::move(result));
+  schedule_review();
+}
+
+void Transcoder::handle_channel_change() {
+  if (primary_) review_timer_.schedule(context_.get_time());
+}
+
+void Transcoder::schedule_review() {
+  if (!primary_) return;
+  if (primary_->is_steady() && !move_start_time_ && !context_.is_draining()) {
+    review_timer_.schedule_by(review_time_ + kSteadyReviewInterval, kSteadyReviewSlack);
+  } else {
+    review_timer_.schedule_by(review_time_ + kUrgentReviewInterval,
+                              context_.get_settings().heartbeat_interval - kUrgentReviewInterval);
   }
-  primary_->handle_tick();
+}
+
+void Transcoder::review_primary() {
+  review_time_ = context_.get_time();
+  review_timer_.cancel();
+  primary_->review_state();
   const log::Writer::Status status = primary_->get_writer().get_status();
   if (status == log::Writer::Status::kExpired) {
     become_standby();
@@ -163,6 +196,7 @@ void Transcoder::handle_tick() {
   } else {
     advance_move();
   }
+  schedule_review();
 }
 
 bool Transcoder::declines_vacancy() {
@@ -222,6 +256,7 @@ void Transcoder::release(pb::Cause cause, const NodeId& successor) {
 void Transcoder::become_standby() {
   primary_->stop();
   primary_.reset();
+  review_timer_.cancel();
   offers_.clear();
   requested_standby_.clear();
   move_start_time_.reset();

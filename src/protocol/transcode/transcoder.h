@@ -21,7 +21,12 @@ class Transcoder {
   // reach this node once.
   void handle_lease_reply(const NodeId& replica, const pb::Message& message,
                           const NodeId& frame_source);
-  void handle_tick();
+  void handle_sync_notice(const NodeId& source, const pb::Message& message);
+  void handle_heartbeat_reply(const NodeId& source, MonotonicTime renewal_time,
+                              const pb::Heartbeat::Lease& lease);
+  // Requires a primary.
+  void handle_encoder_result(EncoderFinished result);
+  void handle_channel_change();
 
   // Stops being the primary, if it is. `successor` is woken first.
   void release(pb::Cause cause, const NodeId& successor = {});
@@ -70,6 +75,9 @@ class Transcoder {
   void store_checkpoint(const pb::Checkpoint& checkpoint, std::string detail);
   void send_status(const NodeId& primary, const pb::CoreOffer& offer, bool accepts_handover);
   void become_standby();
+  void schedule_review();
+  // Decides whether the primary keeps its lease.
+  void review_primary();
 
   Context& context_;
   LogId log_id_;
@@ -81,7 +89,7 @@ class Transcoder {
   std::optional<Duration> takeover_duration_;
   // A standby's reader, while the primary's lease is running out.
   std::unique_ptr<log::FrameReader> prefetch_reader_;
-  MonotonicTime expiry_notice_time_ = kDistantPast;
+  Timer prefetch_timer_{context_.get_timers(), [this] { prefetch_reader_.reset(); }};
   double reserved_cores_ = 0;
   MonotonicTime reservation_time_ = kDistantPast;
   NodeId requested_standby_;  // Of the last request_handover.
@@ -92,6 +100,8 @@ class Transcoder {
   std::optional<MonotonicTime> move_start_time_;
   MonotonicTime vacancy_start_time_ = kDistantPast;
   MonotonicTime vacancy_notice_time_ = kDistantPast;
+  MonotonicTime review_time_ = kDistantPast;
+  Timer review_timer_{context_.get_timers(), [this] { review_primary(); }};
 };
 
 }  // namespace vmesh::transcode
