@@ -23,7 +23,7 @@ class PacerTest : public testing::Test {
     connect();
   }
 
-  void connect(bool is_retry = false) { pacer.emplace(context, state, is_retry); }
+  void connect(bool is_retry = false) { pacer.emplace(context, timer, state, is_retry); }
   void advance_time(Duration duration) { context.set_time(context.get_time() + duration); }
   void step_wall_clock(std::int64_t step_ms) {
     context.set_unix_time_ms(context.get_unix_time_ms() + step_ms);
@@ -61,6 +61,7 @@ class PacerTest : public testing::Test {
 
   Context context{Settings(), 1, MonotonicTime()};
   pb::FrameState state;
+  Timer timer{context.get_timers(), [] {}};
   std::optional<Pacer> pacer;
   std::int64_t dts = 0;
 };

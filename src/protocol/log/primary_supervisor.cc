@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/merges.h"
+#include "log/batch_schedule.h"
 #include "log/link_delay.h"
 
 namespace vmesh::log {
@@ -13,6 +14,18 @@ namespace {
 constexpr Duration kInitialRankDelay = 1s;
 // A longer time between two commits of frames is an interruption of the input.
 constexpr Duration kMaxFrameInterval = 2s;
+
+// True while `input` has not reached the end of the batch after `checkpoint`, so no chunk is due.
+bool is_batch_open(const Context& context, ChannelId channel_id, const pb::FrameState& input,
+                   const pb::Checkpoint& checkpoint) {
+  const pb::ChannelConfig* config = context.get_directory().find_channel(channel_id);
+  return config != nullptr && !config->low_latency() && input.segment_frame_count() != 0 &&
+         input.next_sequence() == checkpoint.next_sequence() &&
+         BatchSchedule(*config, input.fps(), context.get_settings().chunk_duration)
+                 .count_remaining_frames(
+                     std::chrono::microseconds(checkpoint.segment_duration_us()),
+                     get_segment_duration(input, input.segment_frame_count())) != 0;
+}
 
 }  // namespace
 
@@ -68,8 +81,13 @@ void PrimarySupervisor::check_progress() {
   // A replica that cannot store the primary's output cannot judge its progress.
   const bool is_exempt = checkpoint.paused() || !environment_.wal.accepts_records() ||
                          environment_.disk_share.is_exhausted();
+  const auto is_chunk_due = [&](LogIndex input_index) {
+    return checkpoint.input_index() < input_index &&
+           !is_batch_open(context_, log_.get_id().channel_id,
+                          frames_.get_state(input_index).frames(), checkpoint);
+  };
   const bool was_idle =
-      std::exchange(is_idle_, is_exempt || checkpoint.input_index() >= frames_.get_commit_index());
+      std::exchange(is_idle_, is_exempt || !is_chunk_due(frames_.get_commit_index()));
   const Settings& settings = context_.get_settings();
   if (is_idle_ || was_idle) idle_time_ = now;
   // This replica learns a commit up to one heartbeat interval later than the primary.
@@ -77,7 +95,7 @@ void PrimarySupervisor::check_progress() {
       context_.get_link(context_.get_node_id()).processing_delay <= settings.heartbeat_interval) {
     idle_time_ = *input_time_;
   }
-  if (!is_idle_ || is_exempt || checkpoint.input_index() >= frames_.get_tail().index) {
+  if (!is_idle_ || is_exempt || !is_chunk_due(frames_.get_tail().index)) {
     input_time_.reset();
   } else if (!input_time_) {
     input_time_ = now;
