@@ -49,7 +49,7 @@ class EncoderPoolTest : public testing::Test {
   }
 
   test::BlockingQueue<EncoderFinished> results_;
-  std::atomic<int> handler_nice_value_ = -100;
+  std::atomic<int> handler_nice_value_ = 0;
   std::unique_ptr<EncoderPool> pool_;
 };
 
@@ -95,19 +95,6 @@ TEST_F(EncoderPoolTest, ReturnsOutputsThatPrecedeFailedJob) {
   const EncoderFinished result = results_.pop();
   EXPECT_EQ(result.outputs.size(), 2);
   EXPECT_THAT(result.error, testing::HasSubstr("frame_index=7"));
-}
-
-TEST_F(EncoderPoolTest, RunsSmallBatchOfSourceAtOnceUnlessHung) {
-  start_pool({});
-  pool_->execute(StartEncoder{1, {"demo", "source"}});
-  pool_->execute(RunEncoder{1, create_jobs(3)});
-  EXPECT_EQ(handler_nice_value_, getpriority(PRIO_PROCESS, 0));
-  EXPECT_EQ(results_.pop().outputs.size(), 3);
-  pool_->set_hung(true);
-  pool_->execute(RunEncoder{1, {create_job(3)}});
-  EXPECT_FALSE(results_.wait_for_value(50ms));
-  pool_->set_hung(false);
-  EXPECT_EQ(results_.pop().outputs.size(), 1);
 }
 
 TEST_F(EncoderPoolTest, BurnsCpuTimePerFrame) {

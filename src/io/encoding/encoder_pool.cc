@@ -34,8 +34,6 @@ constexpr Duration kBudgetCarryOver = 200ms;
 // thread, unless the pool has one to spare.
 constexpr Duration kMaxSharedTurnCost = 5ms;
 constexpr Duration kMaxTurnCost = 50ms;
-// Hashing this takes about as long as the two wakeups of another thread.
-constexpr std::size_t kMaxInlineSize = 64 << 10;
 
 void burn_cpu(Duration end_cpu_time, const std::atomic<bool>& stopped) {
   while (!stopped) {
@@ -78,12 +76,6 @@ bool is_cheap(const EncoderParameters& parameters) {
 
 Duration get_cost(const EncoderSlot& slot, const EncoderJob& job) {
   return std::chrono::microseconds(job.frame && !job.replay ? slot.parameters.cpu_us_per_frame : 0);
-}
-
-bool can_run_inline(const EncoderParameters& parameters, const std::vector<EncoderJob>& jobs) {
-  std::size_t size = 0;
-  for (const EncoderJob& job : jobs) size += job.frame ? job.frame->payload.size() : 0;
-  return is_cheap(parameters) && parameters.bitrate_bps == 0 && size <= kMaxInlineSize;
 }
 
 // The jobs that a thread runs before it turns to the next encoder.
@@ -152,17 +144,10 @@ class EncoderPool::Implementation {
     std::unique_lock lock(mutex_);
     const auto entry = slots_.find(effect.encoder_id);
     if (entry == slots_.end() || effect.jobs.empty()) return;
-    const SlotPointer slot = entry->second;
-    if (!slot->scheduled && !hung_ && can_run_inline(slot->parameters, effect.jobs)) {
-      Duration timer_excess{};
-      slot->scheduled = true;
-      run_turn(slot, {std::move(effect.jobs)}, timer_excess, lock);
-      if (!slot->scheduled) return;  // Otherwise another thread has added a batch meanwhile.
-    } else {
-      slot->batches.emplace_back(std::make_move_iterator(effect.jobs.begin()),
-                                 std::make_move_iterator(effect.jobs.end()));
-      if (std::exchange(slot->scheduled, true)) return;
-    }
+    const SlotPointer& slot = entry->second;
+    slot->batches.emplace_back(std::make_move_iterator(effect.jobs.begin()),
+                               std::make_move_iterator(effect.jobs.end()));
+    if (std::exchange(slot->scheduled, true)) return;
     RunQueue& queue = is_cheap(slot->parameters) ? cheap_queue_ : costly_queue_;
     if (queue.slots.empty() && queue.running_count == 0) {
       queue.next_start_time = std::max(queue.next_start_time, MonotonicClock::now());

@@ -20,12 +20,11 @@ struct EncoderPoolOptions {
 
 // Runs encoders on lazily started threads of lower priority. At most ceil(cores) jobs of encoders
 // with a cost run at a time, in round-robin order of encoders. Encoders whose cpu_us_per_frame is 0
-// have a thread of their own. A source rendition only copies bytes, so its small batches run on the
-// caller's thread. The caller bounds the number of unanswered jobs. Thread-safe.
+// have a thread of their own. The caller bounds the number of unanswered jobs. Thread-safe.
 class EncoderPool {
  public:
-  // Called on a pool thread or within execute, in job order for each encoder. It may be called once
-  // more for an encoder after StopEncoder, and is not called after the destructor returns.
+  // Called on a pool thread, in job order for each encoder. It may be called once more for an
+  // encoder after StopEncoder, and is not called after the destructor returns.
   using ResultHandler = std::function<void(EncoderFinished)>;
 
   // Throws Error("bad_config") if options.cores is not positive.
