@@ -132,7 +132,8 @@ void FrameReader::schedule_timeout() {
   // A notice often precedes its records, and no retry interval is shorter than this.
   const MonotonicTime late_time =
       due_times_.front().second + context_.get_settings().heartbeat_interval;
-  timer_.schedule_by(std::max(late_time, review_time_ + kLateReviewInterval));
+  timer_.schedule_by(std::max(late_time, review_time_ + kLateReviewInterval) +
+                     context_.get_link(source_).processing_delay);
 }
 
 void FrameReader::handle_timeout() {

@@ -30,14 +30,17 @@ constexpr double kMaxUnrepairedLossRatio = 0.03;
 constexpr int kOverloadIntervalFactor = 3;
 constexpr int kMaxEpochChangeCount = 8;
 constexpr Duration kMaxUnbatchedProcessingDelay = 100ms;  // The default period of a CPU quota.
-constexpr Duration kMaxOverloadBatchDuration = 300ms;
+constexpr Duration kMaxOverloadBatchDuration = 700ms;
+constexpr Duration kMaxLowLatencyBatchDuration = 300ms;
 
 // Most CPU time is spent per message, so nodes that lack it get fewer and larger ones.
-Duration get_overload_batch_duration(const Context& context, const pb::Membership& membership) {
-  if (context.is_saturated()) return kMaxOverloadBatchDuration;
+Duration get_overload_batch_duration(const Context& context, const pb::ChannelConfig& config) {
+  const Duration max_duration =
+      config.low_latency() ? kMaxLowLatencyBatchDuration : kMaxOverloadBatchDuration;
+  if (context.is_saturated()) return max_duration;
   const Duration excess_delay =
-      get_quorum_processing_delay(context, membership) - kMaxUnbatchedProcessingDelay;
-  return std::clamp(4 * excess_delay, {}, kMaxOverloadBatchDuration);
+      get_quorum_processing_delay(context, config.membership()) - kMaxUnbatchedProcessingDelay;
+  return std::clamp(4 * excess_delay, {}, max_duration);
 }
 
 bool ignores_deposition() { return has_defect("no_fencing") || has_defect("zombie_primary"); }
@@ -131,7 +134,9 @@ void Writer::append(pb::Record record, MonotonicTime deadline, MonotonicTime nex
   if (state_.has_frames()) observe_input(state_.frames());
   if (record.has_frame() && state_.frames().segment_frame_count() != 0) {
     deadline = std::max(
-        deadline, context_.get_time() + get_overload_batch_duration(context_, get_membership()));
+        deadline, context_.get_time() +
+                      get_overload_batch_duration(
+                          context_, *context_.get_directory().find_channel(log_id_.channel_id)));
   }
   batch_bytes_ += get_record_size(record);
   batch_.push_back(std::move(record));

@@ -23,6 +23,7 @@ constexpr std::uint64_t kMicrosecondsPerSecond = 1'000'000;
 constexpr Duration kMaxResumeBacklog = 8s;
 // Bounds the return of a rendition on a node that has little spare CPU for its backlog.
 constexpr Duration kBackfillTimeout = 6s;
+constexpr Duration kMaxProcessingDelay = 100ms;  // The default period of a CPU quota.
 constexpr Duration kCaughtUpBacklog = 300ms;
 constexpr Duration kAccelerationLag = 220ms;  // Below the lag budget of MovePolicy.
 constexpr Duration kMinEncoderQueue = 150ms;
@@ -407,8 +408,13 @@ void Primary::complete_job(codec::EncoderOutput output) {
       chunk_.payload().size() + chunk_.trailing_payload().size() >= kMaxChunkBytes) {
     return append_chunk();
   }
-  // A primary that is a whole segment behind saves messages, and waits for chunk_timer_.
-  if (!job.ends_batch || get_backlog() >= kSegmentDuration) return;
+  // A primary that is a whole segment behind, or whose messages wait for CPU time, has no slack to
+  // keep. It saves messages, and waits for chunk_timer_.
+  if (!job.ends_batch || get_backlog() >= kSegmentDuration ||
+      log::get_quorum_processing_delay(context_, get_channel().membership()) >
+          kMaxProcessingDelay) {
+    return;
+  }
   const Duration duration = std::chrono::microseconds(encoded_.segment_duration_us()) - chunk_start;
   append_chunk(
       context_.get_time() +

@@ -171,7 +171,8 @@ void Transcoder::schedule_review() {
   if (primary_->is_steady() && !move_start_time_ && !context_.is_draining()) {
     review_timer_.schedule_by(review_time_ + kSteadyReviewInterval, kSteadyReviewSlack);
   } else {
-    review_timer_.schedule_by(review_time_ + kUrgentReviewInterval,
+    review_timer_.schedule_by(review_time_ + kUrgentReviewInterval +
+                                  context_.get_link(context_.get_node_id()).processing_delay,
                               context_.get_settings().heartbeat_interval - kUrgentReviewInterval);
   }
 }
