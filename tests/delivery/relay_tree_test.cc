@@ -356,7 +356,7 @@ TEST(RelayTreeTest, ReleasesSubscriptionsAndCacheAfterDemandEnds) {
   EXPECT_EQ(network.event_counts["stream_closed"], network.event_counts["stream_opened"]);
   for (const NodeId& node_id : network.get_node_ids()) {
     EXPECT_EQ(network.get_node(node_id).service.get_cache_size_bytes(), 0U);
-    EXPECT_EQ(network.get_node(node_id).context.get_tick_request(), MonotonicTime::max());
+    EXPECT_EQ(network.get_node(node_id).context.get_wakeup_time(), MonotonicTime::max());
   }
 }
 

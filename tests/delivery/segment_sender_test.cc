@@ -31,13 +31,12 @@ class SegmentSenderTest : public testing::Test {
     sender_.send_fetch_reply(destination, kLogId, request, create_segment(sequence, size), false);
   }
 
-  // Runs the requested ticks for `duration`. Returns the sequences that were sent, in order.
+  // Runs the timers for `duration`. Returns the sequences that were sent, in order.
   std::vector<Sequence> run_for(Duration duration) {
     const MonotonicTime end_time = context_.get_time() + duration;
-    while (context_.get_tick_request() <= end_time) {
-      context_.set_time(context_.get_tick_request());
-      context_.clear_tick_request();
-      sender_.handle_tick();
+    while (context_.get_wakeup_time() <= end_time) {
+      context_.set_time(context_.get_wakeup_time());
+      context_.get_timers().run_due_timers(context_.get_time());
     }
     context_.set_time(end_time);
     std::vector<Sequence> sequences;

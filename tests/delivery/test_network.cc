@@ -335,10 +335,9 @@ void TestNetwork::run_step() {
            .viewer_playing_time_total = playing_time_total_,
            .viewer_busy_time_total = busy_time_total_});
     }
-    if (now_ >= std::min(node->tick_time + 250ms, node->context.get_tick_request())) {
+    if (now_ >= std::min(node->tick_time + 250ms, node->context.get_wakeup_time())) {
       node->tick_time = now_;
       ++tick_count;
-      node->context.clear_tick_request();
       node->context.get_timers().run_due_timers(now_);
       node->service.handle_tick();
       execute_effects(node_id);

@@ -68,7 +68,7 @@ class PacerTest : public testing::Test {
 
 TEST_F(PacerTest, LimitsFastPublisherToRealTimeAfterItsLead) {
   EXPECT_EQ(send_burst(), kLeadFrameCount + 1);
-  EXPECT_EQ(context.get_tick_request(), context.get_time() + 100ms);
+  EXPECT_EQ(context.get_wakeup_time(), context.get_time() + 100ms);
   advance_time(3s);
   EXPECT_EQ(send_burst(), 3 * kFps);
 }

@@ -20,7 +20,7 @@ struct Parameters {
   double load = 0.48;  // Cores of the top rendition.
   bool low_latency = false;
   bool has_reference_network = false;
-  std::size_t cabinet_count = 12;
+  std::size_t cabinet_count = 24;
   std::size_t nodes_per_cabinet = 2;
 };
 
@@ -74,7 +74,7 @@ class SteadyChannel {
     environment_.run_for(3s);
     const Rates idle_rates = measure_rates();
     broadcaster_.start_session();
-    environment_.run_for(4s);
+    environment_.run_for(8s);
     Rates rates = measure_rates();
     for (const auto& [name, rate] : idle_rates) rates[name] -= rate;
     return rates;

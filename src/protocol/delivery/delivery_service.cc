@@ -123,7 +123,6 @@ void DeliveryService::handle_tick() {
     peer_limiter_.remove_expired();
   }
   streams_.run_updates();
-  sender_.handle_tick();
 }
 
 void DeliveryService::fill_report(pb::NodeReport& report) const { overload_.fill_report(report); }

@@ -5,7 +5,6 @@
 
 #include "core/channel.h"
 #include "log/link_delay.h"
-#include "runtime/busy_tick.h"
 
 namespace vmesh::log {
 namespace {
@@ -14,6 +13,7 @@ constexpr Duration kMinPenalty = 500ms;
 constexpr Duration kMaxPenalty = 1min;
 constexpr Duration kPenaltyHalfLife = 10s;
 constexpr int kPeakDecayDivisor = 4;
+constexpr Duration kMinSampleInterval = 10ms;
 constexpr std::size_t kMaxSampleCount = 256;
 
 Duration get_round_trip(const Context& context, const NodeId& peer) {
@@ -35,9 +35,9 @@ void MovePolicy::record_lag(Duration network_lag, Duration backlog) {
   const Duration processing_delay = get_quorum_processing_delay(context_, get_voters());
   if (lag <= budget + processing_delay) return lags_.clear();
   network_lag_ = network_lag - processing_delay;
-  // Thins the samples of a node that ticks often.
+  // Thins the samples of a holder that has many inputs.
   if (lags_.size() >= 2 &&
-      context_.get_time() - lags_[lags_.size() - 2].first < kBusyTickInterval) {
+      context_.get_time() - lags_[lags_.size() - 2].first < kMinSampleInterval) {
     lags_.pop_back();
   }
   if (lags_.size() == kMaxSampleCount) lags_.pop_front();

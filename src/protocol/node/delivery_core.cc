@@ -9,7 +9,6 @@
 #include "node/lookup_forwarder.h"
 #include "node/port_monitor.h"
 #include "node/replica_mirror.h"
-#include "runtime/busy_tick.h"
 
 namespace vmesh::node {
 namespace {
@@ -19,6 +18,7 @@ constexpr Duration kMaxBacklogTickInterval = 250ms;
 // An input this long after a tick brings the next one, so that timers with slack need no wakeup.
 constexpr Duration kSharedTickInterval = 50ms;
 constexpr Duration kExpiryInterval = 250ms;
+constexpr Duration kStoppingTickInterval = 10ms;
 // Longer than the interval of the resource samples, on which an idle core ticks.
 constexpr Duration kIdleTickInterval = 1500ms;
 constexpr Duration kStatusInterval = 200ms;
@@ -80,8 +80,8 @@ class DeliveryCore::Services {
   }
 
   [[nodiscard]] MonotonicTime get_next_tick_time() const {
-    const Duration interval = context_.is_stopping() ? kBusyTickInterval : kIdleTickInterval;
-    return std::max({std::min(context_.get_tick_request(), tick_time_ + interval),
+    const Duration interval = context_.is_stopping() ? kStoppingTickInterval : kIdleTickInterval;
+    return std::max({std::min(context_.get_wakeup_time(), tick_time_ + interval),
                      tick_time_ + min_tick_interval_, context_.get_time()});
   }
 
@@ -164,7 +164,6 @@ class DeliveryCore::Services {
 
   void handle_tick() {
     const MonotonicTime now = tick_time_ = context_.get_time();
-    context_.clear_tick_request();
     // Ticks overtake waiting messages, so a backlog makes them rarer.
     min_tick_interval_ = std::clamp(context_.get_link(context_.get_node_id()).processing_delay / 4,
                                     kMinTickInterval, kMaxBacklogTickInterval);

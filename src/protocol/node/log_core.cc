@@ -14,14 +14,17 @@
 #include "node/drain_monitor.h"
 #include "node/isolation_monitor.h"
 #include "node/replica_exporter.h"
-#include "runtime/busy_tick.h"
 #include "transcode/transcode_service.h"
 
 namespace vmesh::node {
 namespace {
 
 constexpr Duration kMinTickInterval = 1ms;
-constexpr Duration kIdleTickInterval = 250ms;
+// The node's periodic work runs with an input, if there is one in this range.
+constexpr Duration kMinPollInterval = 125ms;
+constexpr Duration kMaxPollInterval = 250ms;
+constexpr Duration kRecoveryPollInterval = 50ms;  // While the write-ahead log has failed.
+constexpr Duration kBusyPollInterval = 10ms;  // During a stop, or a query of a channel's status.
 constexpr Duration kDirectoryReleaseInterval = 5s;
 
 }  // namespace
@@ -38,6 +41,7 @@ class LogCore::Services {
     for (const pb::NodeInfo& controller : context_.get_settings().controllers) {
       context_.emit(UpdatePeer{controller});
     }
+    poll_timer_.schedule(now);
   }
 
   std::vector<Effect> handle(Input input, MonotonicTime now) {
@@ -57,10 +61,8 @@ class LogCore::Services {
   [[nodiscard]] LogUpdates take_updates() { return publisher_.take_updates(); }
 
   [[nodiscard]] MonotonicTime get_next_tick_time() const {
-    const bool is_busy = channel_status_.is_busy() || context_.is_stopping();
-    MonotonicTime time = std::min(context_.get_tick_request(),
-                                  tick_time_ + (is_busy ? kBusyTickInterval : kIdleTickInterval));
-    return std::max({time, tick_time_ + min_tick_interval_, context_.get_time()});
+    return std::max(
+        {context_.get_wakeup_time(), tick_time_ + min_tick_interval_, context_.get_time()});
   }
 
   void set_link_source(LinkEstimateSource source) { context_.set_link_source(std::move(source)); }
@@ -122,6 +124,7 @@ class LogCore::Services {
       const auto* event = std::get_if<Event>(&effect);
       if (event != nullptr && event->name == "replica_active") {
         agent_.handle_replica_active(event->log_id.channel_id);
+        poll_soon();
       }
     }
     exporter_.publish_changes();
@@ -165,7 +168,7 @@ class LogCore::Services {
             [&](WalSynced& synced) { replicas_.get_wal().handle_synced(synced); },
             [&](WalFailed& failed) {
               replicas_.get_wal().handle_failed(failed);
-              request_busy_tick(context_);
+              poll_soon();
             },
             [&](SegmentStored& stored) { replicas_.handle_segment_stored(stored); },
             [&](SegmentLoaded& loaded) { replicas_.handle_segment_loaded(loaded); },
@@ -179,9 +182,12 @@ class LogCore::Services {
             [&](StopRequest&) {
               drain_.begin_stop();
               publisher_.publish_urgently(StopBegun{});
-              handle_tick();
+              poll_services();
             },
-            [&](ChannelStatusRequest& request) { channel_status_.handle_request(request); },
+            [&](ChannelStatusRequest& request) {
+              channel_status_.handle_request(request);
+              poll_soon();
+            },
             [&](ResourceSample& sample) {
               context_.set_unix_time_ms(sample.unix_time_ms);
               replicas_.handle_disk_sample(sample.disk_free_bytes);
@@ -268,24 +274,35 @@ class LogCore::Services {
   }
 
   void handle_tick() {
-    const MonotonicTime now = tick_time_ = context_.get_time();
-    context_.clear_tick_request();
+    tick_time_ = context_.get_time();
     // Ticks and their heartbeats overtake waiting messages, so a backlog makes them rarer.
     min_tick_interval_ = std::max(
         kMinTickInterval, std::min(context_.get_link(context_.get_node_id()).processing_delay,
                                    context_.get_settings().lease_duration) /
                               4);
+    context_.get_timers().run_due_timers(tick_time_);
+  }
+
+  void poll_soon() { poll_timer_.schedule_by(context_.get_time(), kBusyPollInterval); }
+
+  // What exists once per node. Each replica, writer, candidate and session has its own timer.
+  void poll_services() {
+    const MonotonicTime now = context_.get_time();
     context_.update_saturation();
     if (release_throttle_.try_acquire(now, kDirectoryReleaseInterval)) {
       context_.get_directory().release_unused_entries();
     }
-    context_.get_timers().run_due_timers(now);
     agent_.handle_tick();
     apply_directory_changes();
     replicas_.handle_tick();
     channel_status_.handle_tick();
     isolation_.handle_tick();
     drain_.handle_tick(transcoders_.is_busy() || ingest_.is_busy());
+    if (channel_status_.is_busy() || context_.is_stopping()) {
+      return poll_timer_.schedule(now + kBusyPollInterval);
+    }
+    if (!replicas_.get_wal().is_healthy()) return poll_timer_.schedule(now + kRecoveryPollInterval);
+    poll_timer_.schedule(now + kMinPollInterval, kMaxPollInterval - kMinPollInterval);
   }
 
   Context context_;
@@ -304,6 +321,7 @@ class LogCore::Services {
   MonotonicTime tick_time_ = kDistantPast;
   Duration min_tick_interval_ = kMinTickInterval;
   Throttle release_throttle_;
+  Timer poll_timer_{context_.get_timers(), [this] { poll_services(); }};
 };
 
 LogCore::LogCore(Settings settings, const RecoveredState& recovered, std::uint64_t seed,

@@ -57,13 +57,7 @@ class Context {
 
   // The core runs the due timers at the start of each tick. The log core also does after an input.
   [[nodiscard]] TimerQueue& get_timers() { return timers_; }
-
-  // Asks for a tick at `time`, if that precedes the periodic one. Each tick clears the request.
-  void request_tick(MonotonicTime time) { tick_request_ = std::min(tick_request_, time); }
-  void clear_tick_request() { tick_request_ = MonotonicTime::max(); }
-  [[nodiscard]] MonotonicTime get_tick_request() const {
-    return std::min(tick_request_, timers_.get_wakeup_time());
-  }
+  [[nodiscard]] MonotonicTime get_wakeup_time() const { return timers_.get_wakeup_time(); }
 
   void set_link_source(LinkEstimateSource source) { link_source_ = std::move(source); }
   // The link of a node to itself has only the processing delay of this process, and is never
@@ -125,7 +119,6 @@ class Context {
   std::mt19937_64 random_;
   std::uint64_t process_token_ = generate_token();
   MonotonicTime now_;
-  MonotonicTime tick_request_ = MonotonicTime::max();
   TimerQueue timers_;
   std::pair<MonotonicTime, std::int64_t> wall_clock_sample_;
   std::map<NodeId, MonotonicTime> handshake_times_;

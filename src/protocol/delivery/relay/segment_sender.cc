@@ -81,7 +81,7 @@ void SegmentSender::handle_resource_sample(const ResourceSample& sample) {
                  8 * (total - std::exchange(unpaced_bytes_total_, total)) / time_constant_s;
 }
 
-void SegmentSender::handle_tick() {
+void SegmentSender::send_due_segments() {
   const MonotonicTime now = context_.get_time();
   while (!schedule_.empty() && drain_time_ <= now + kBurstDuration) {
     auto entry = transfers_.extract(schedule_.extract(schedule_.begin()).mapped());
@@ -90,7 +90,7 @@ void SegmentSender::handle_tick() {
     charge_uplink(transfer.get_size());
     send_segment(entry.key(), std::move(transfer.message), transfer.segment);
   }
-  if (!schedule_.empty()) context_.request_tick(drain_time_ - kBurstDuration / 2);
+  if (!schedule_.empty()) timer_.schedule(drain_time_ - kBurstDuration / 2);
 }
 
 void SegmentSender::queue_transfer(TransferKey key, pb::DeliveryMessage message,
@@ -116,7 +116,7 @@ void SegmentSender::queue_transfer(TransferKey key, pb::DeliveryMessage message,
     }
   }
   schedule_.emplace(transfer.deadline, entry);
-  handle_tick();
+  send_due_segments();
 }
 
 void SegmentSender::send_segment(const TransferKey& key, pb::DeliveryMessage message,

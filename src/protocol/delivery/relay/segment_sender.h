@@ -34,8 +34,6 @@ class SegmentSender {
                         const SegmentPointer& segment, bool expired);
   // Measures the other peer traffic, which lowers the rate for segments.
   void handle_resource_sample(const ResourceSample& sample);
-  // Sends the segments that are due, and requests a tick for the next one.
-  void handle_tick();
 
  private:
   struct TransferKey {
@@ -61,6 +59,7 @@ class SegmentSender {
   };
   using TransferMap = std::map<TransferKey, Transfer>;
 
+  void send_due_segments();
   void queue_transfer(TransferKey key, pb::DeliveryMessage message, const SegmentPointer& segment);
   void send_segment(const TransferKey& key, pb::DeliveryMessage message,
                     const SegmentPointer& segment);
@@ -75,6 +74,7 @@ class SegmentSender {
   double unpaced_bytes_total_ = 0;  // At sample_time_. Falls while the transport holds segments.
   double unpaced_bps_ = 0;          // An exponential average.
   MonotonicTime sample_time_ = kDistantPast;
+  Timer timer_{context_.get_timers(), [this] { send_due_segments(); }};
 };
 
 }  // namespace vmesh::delivery
