@@ -20,7 +20,7 @@ struct Parameters {
   double load = 0.48;  // Cores of the top rendition.
   bool low_latency = false;
   bool has_reference_network = false;
-  std::size_t cabinet_count = 24;
+  std::size_t cabinet_count = 12;
   std::size_t nodes_per_cabinet = 2;
 };
 
@@ -182,6 +182,14 @@ TEST(ChannelCostTest, FailureAtAnyPhaseDelaysSegmentsNoMoreThanOneAtTheLastFrame
       EXPECT_LT(delay, Settings().lease_duration + 100ms) << "load=" << load;
     }
   }
+}
+
+TEST(ChannelCostTest, SteadyChannelHasFewHeartbeatsStatusesAndTimeouts) {
+  Rates rates = SteadyChannel(1, {.fps = 2, .load = 0.032, .cabinet_count = 6}).measure_cost();
+  EXPECT_LT(rates["messages.heartbeat"], 25);
+  EXPECT_LT(rates["messages.peer_status"], 3.5);  // Six per segment.
+  EXPECT_LT(rates["wakeups.timer"], 15);
+  EXPECT_LT(rates["packets"], 150);
 }
 
 TEST(ChannelMeasurement, DISABLED_PrintsCostByKind) {

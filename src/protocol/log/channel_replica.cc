@@ -636,12 +636,12 @@ void ChannelReplica::send_due_status(bool has_notices) {
   const MonotonicTime now = context_.get_time();
   if (now - status_time_ < (has_notices ? 3 * kStatusInterval : kStatusInterval)) return;
   const bool is_rare = now - unsteady_peer_time_ >= kSteadyStatusInterval && is_steady();
-  if (is_rare && !has_notices && now - status_time_ < kSteadyStatusInterval) return;
+  if (is_rare && !has_notices && now - status_time_ < status_interval_) return;
   status_time_ = now;
+  status_interval_ = is_rare ? kSteadyStatusInterval : kStatusInterval;
   send_peer_status(is_merge_archive(config_) ? list_assigned_nodes(config_.membership())
                                              : get_members(config_.membership()),
-                   is_rare ? kSteadyStatusInterval : kStatusInterval,
-                   has_notices ? kMaxNoticeDelay : Duration::zero());
+                   status_interval_, has_notices ? kMaxNoticeDelay : Duration::zero());
 }
 
 void ChannelReplica::send_peer_status(const std::vector<NodeId>& peers, Duration interval,

@@ -138,6 +138,7 @@ class ChannelReplica {
   std::optional<Position> vacant_peer_tail_;
   std::uint32_t claimed_end_count_ = 0;  // ChannelConfig.end_count at a new publisher's last claim.
   MonotonicTime status_time_ = kDistantPast;         // Of the last one to the peers.
+  Duration status_interval_{};                       // What that one stated.
   MonotonicTime unsteady_peer_time_ = kDistantPast;  // Of the last status that was not steady.
   MonotonicTime tick_time_ = kDistantPast;
   bool needs_tick_ = true;  // An input may have started work that handle_tick continues.

@@ -216,6 +216,7 @@ class LogCore::Services {
     isolation_.handle_message(source, message);
     if (message.has_control()) {
       agent_.handle_message(source, message);
+      poll_timer_.schedule_by(context_.get_time(), kMaxPollInterval);  // A report may be due.
     } else if (message.log().has_heartbeat()) {
       publish_heartbeat(source, message.log().heartbeat());
       handle_heartbeat(source, std::move(*message.mutable_log()->mutable_heartbeat()));
