@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kSegmentDuration = std::chrono::seconds(ingest::kSegmentSeconds);
 // A keyframe ends an H.264 segment no earlier than this, unless it restores the alignment.
 constexpr Duration kMinSegmentDuration = 1500ms;
+// From a segment's last frame to its commit, unless a node is overloaded.
+constexpr Duration kMaxCommitDuration = 200ms;
 // Per segment. A short one is thus remembered for up to ten segments.
 constexpr Duration kDurationRecovery = 50ms;
 
@@ -64,7 +66,12 @@ Duration TakeoverSlack::get_slack(const pb::LogState& sent, const pb::LogState& 
   const Sequence committed_sequence = committed.has_frames()
                                           ? committed.frames().next_sequence()
                                           : committed.checkpoint().next_sequence();
-  if (due_time_ <= now || committed_sequence != sequence_) return {};
+  if (due_time_ == kDistantPast || committed_sequence > sequence_) return {};
+  if (committed_sequence < sequence_) {
+    // Frequent heartbeats cannot save a segment that is late already, and would delay it further.
+    const auto segment_count = static_cast<std::int64_t>(sequence_ - committed_sequence);
+    return now - (due_time_ - segment_count * expected_duration_) - kMaxCommitDuration;
+  }
   const Duration remaining = std::max(expected_duration_ - get_segment_progress(sent), {});
   return due_time_ - now - from_seconds(load_ * to_seconds(remaining));
 }

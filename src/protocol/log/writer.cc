@@ -27,7 +27,6 @@ constexpr Duration kJointExtension = 1s;
 constexpr double kUsedSlackRatio = 2.0 / 3;
 // Two of three acknowledgements are then lost for about one commit in 400.
 constexpr double kMaxUnrepairedLossRatio = 0.03;
-constexpr int kOverloadIntervalFactor = 3;
 constexpr int kMaxEpochChangeCount = 8;
 constexpr Duration kMaxUnbatchedProcessingDelay = 100ms;  // The default period of a CPU quota.
 constexpr Duration kMaxOverloadBatchDuration = 700ms;
@@ -367,16 +366,12 @@ pb::Heartbeat::Lease Writer::create_lease() const {
 Duration Writer::get_heartbeat_interval() const {
   const Settings& settings = context_.get_settings();
   const Duration renewal_age = get_renewal_age();
-  Duration interval = settings.heartbeat_interval;
-  if (renewal_age >= settings.lease_duration / 2) {
-    interval =
-        kUrgentHeartbeatInterval;  // A short outage then costs the lease no further interval.
-  } else if (commit_index_ != 0 && renewal_age < settings.lease_duration / 4) {
-    interval += from_seconds(kUsedSlackRatio * to_seconds(get_slack()));
+  // A short outage then costs the lease no further interval.
+  if (renewal_age >= settings.lease_duration / 2) return kUrgentHeartbeatInterval;
+  if (commit_index_ == 0 || renewal_age >= settings.lease_duration / 4) {
+    return settings.heartbeat_interval;
   }
-  // Nodes that lack CPU time fall behind, and so have no slack. More heartbeats would keep them so.
-  const Duration delay = get_quorum_processing_delay(context_, get_membership());
-  return std::max(interval, kOverloadIntervalFactor * (delay - settings.heartbeat_interval));
+  return settings.heartbeat_interval + from_seconds(kUsedSlackRatio * to_seconds(get_slack()));
 }
 
 Duration Writer::get_slack() const {

@@ -12,6 +12,7 @@ namespace {
 // Encoded, for values below 2^49: with the reply's fields, or with a release and its successor.
 constexpr std::size_t kMaxRenewalSize = 71;
 constexpr std::size_t kMaxReleaseSize = 134;
+constexpr int kOverloadIntervalFactor = 3;
 
 }  // namespace
 
@@ -95,11 +96,17 @@ void LivenessSessions::handle_timeout(Session& session) {
 }
 
 Duration LivenessSessions::compute_interval(const Session& session) const {
-  Duration interval = get_max_heartbeat_interval(context_.get_settings());
+  const Settings& settings = context_.get_settings();
+  Duration interval = Duration::max();
   for (const LeaseHolder* holder : session.holders) {
     interval = std::min(interval, holder->get_heartbeat_interval());
   }
-  return std::chrono::floor<std::chrono::milliseconds>(interval);
+  // Heartbeats overtake waiting messages, so frequent ones would keep a node short of CPU time.
+  const Duration excess_delay =
+      context_.get_link(session.replica).processing_delay - settings.heartbeat_interval;
+  return std::chrono::floor<std::chrono::milliseconds>(
+      std::min(std::max(interval, kOverloadIntervalFactor * excess_delay),
+               get_max_heartbeat_interval(settings)));
 }
 
 MonotonicTime LivenessSessions::get_confirmed_time(const Session& session) const {
@@ -111,15 +118,15 @@ MonotonicTime LivenessSessions::get_confirmed_time(const Session& session) const
   return time;
 }
 
-// Many appends in quick succession carry few heartbeats.
+// Many appends in quick succession carry few heartbeats, and nodes that lack CPU time get fewer.
 bool LivenessSessions::should_join_append(const Session& session, Duration interval) const {
   const MonotonicTime now = context_.get_time();
+  if (session.next_time <= now) return true;
+  const Duration elapsed = now - session.send_time;
   const Duration min_gain = context_.get_settings().heartbeat_interval / 2;
-  return session.next_time <= now ||
-         now + interval - session.next_time >= min_gain + interval / 4 ||
-         now - session.send_time >=
-             std::max(min_gain, (session.next_time - session.send_time) / 4) +
-                 context_.get_link(context_.get_node_id()).processing_delay / 4;
+  if (elapsed + min_gain < context_.get_link(session.replica).processing_delay) return false;
+  return now + interval - session.next_time >= min_gain + interval / 4 ||
+         elapsed >= std::max(min_gain, (session.next_time - session.send_time) / 4);
 }
 
 void LivenessSessions::send_heartbeat(Session& session, Duration interval) {
@@ -167,9 +174,10 @@ void LivenessSessions::schedule_heartbeat(Session& session) {
   // silent, the holders shorten their intervals instead.
   const MonotonicTime confirmed_time = get_confirmed_time(session);
   if (session.send_time < confirmed_time + get_lease_grace(settings)) {
-    time =
-        std::min(time, std::max(session.send_time, confirmed_time) + settings.heartbeat_interval +
-                           context_.get_link(session.replica).processing_delay);
+    const Duration delay =
+        std::min(context_.get_link(session.replica).processing_delay, settings.lease_duration / 3);
+    time = std::min(
+        time, std::max(session.send_time, confirmed_time) + settings.heartbeat_interval + delay);
   }
   session.timer.schedule(time);
 }
@@ -201,11 +209,13 @@ MonotonicTime answer_heartbeat(const Context& context, const NodeId& holder,
   const Duration staleness =
       min_fresh_time -
       std::clamp(echo_time, min_fresh_time - settings.lease_duration, min_fresh_time);
-  const Duration granted_extension = extension - std::min(staleness, extension);
+  const Duration processing_delay = context.get_link(holder).processing_delay;
+  const Duration granted_extension =
+      extension - std::clamp(staleness - processing_delay, {}, extension);
   heartbeat.set_renewal_time_ns(heartbeat.renewal_time_ns() -
                                 (extension - granted_extension).count());
   heartbeat.set_reply_time_ns((now + granted_extension).time_since_epoch().count());
-  return now + extension - staleness + context.get_link(holder).processing_delay;
+  return now + extension - staleness + processing_delay;
 }
 
 void send_heartbeat_reply(Context& context, const NodeId& holder, pb::Heartbeat reply) {
