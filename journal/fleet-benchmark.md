@@ -73,6 +73,20 @@ That leaves 0.36 for four replicas and 93 MB/s of relaying, which at the goal of
 The same mechanism gives the unit costs. On release 0.4.0's relay code, `relay_cost` gives 5.5 CPU s per GB, where an independent script gave 5.3 to 7.5.
 `subscription_cost` gives 0.0006 cores and 5.3 packets/s against its 0.0012 and 8, and `channel_cost` 0.12 cores and 700 packets/s against 0.18 and 830. Those two scripts used 240 nodes, where fewer wakeups are shared, so compare only figures of one method.
 
+## The simulated audience
+
+`vmesh-fleet-sim` let 100 viewers share a join. A join reserves bandwidth for one, so it needed uplinks of 100 Gbit/s, which never reached the thresholds at which joins spill. Delivery sets also count joins.
+Each viewer now joins by itself, and viewers fill 80% of the uplinks. One seed each, simulated, with one region, on the first version of delivery sets (925c9a2):
+
+| Nodes, channels, viewers | Ramp | Renditions that a node fetches: mean, maximum | Busiest node's egress over the mean | CPU |
+| --- | --- | --- | --- | --- |
+| 24, 30, 80,000 | 30 s | 103, 110 of 120 | 1.02 | 49 s |
+| 240, 300, 800,000 | 20 s | **174**, 279 of 1,200 | 1.12 | 831 s |
+| Goal, at ten times that | | 50 | 1.15 | |
+
+Nobody was refused or stepped down. **The full size has not run**: it needs at least 140 CPU minutes. Without regions, the 240 nodes had not finished their ramp after 13 CPU minutes, and I stopped them; their profile was flat.
+The ramp is 20 to 30 times the steady join rate, which probably overstates the renditions: an entry node serves a channel itself once it sees enough of its joins, and viewers then stay there.
+
 ## What stands in the way
 
 - A host's nodes share an address, so steering can clone a pathway only to the same port, and a probe's node is known only to its host.
