@@ -547,3 +547,10 @@ def test_subject_is_measured_after_its_takeover(history):
         "max_subject_cores=2, expected at most 1.5",
         "min_subject_viewer_mbps=8, expected at least 9",
     ]
+
+
+@pytest.mark.parametrize(("time_s", "violates"), [(49, True), (51, False)])
+def test_playlist_may_expire_only_with_its_last_segment(history, time_s, violates):
+    history.find_records("run")[0]["channels"][0]["retention_s"] = 10
+    history.add_failure("playlist", 410, time_s=time_s)
+    assert ("P8" in history.create_report()["violation_counts"]) == violates

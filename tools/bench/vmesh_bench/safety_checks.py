@@ -180,15 +180,18 @@ def check_failed_requests(history: History) -> Violations:
             yield Violation("P3", time_s, f"{message}: rendition_shed after it was listed")
         if status not in (404, 410):
             continue
+        retention_s = history.channels[key[0]].get("retention_s") or RETENTION_S
         if is_media:
             # A segment exists once it or a later one is listed. A probe may ask before that.
             times_s = [item for number, item in streams[key[:2]].items() if number >= key[2]]
             exists = bool(times_s) and key[2] >= min(streams[key[:2]])
-            retention_s = history.channels[key[0]].get("retention_s") or RETENTION_S
             if exists and min(times_s) <= time_s < min(times_s) + retention_s:
                 yield Violation("P3", time_s, f"{message}: status={status} while retained")
         elif time_s > first_list_times.get(key[:2], time_s) + CLOCK_TOLERANCE_S:
-            yield Violation("P8", time_s, f"{message}: status={status} after a segment was listed")
+            # The playlist of a former name expires with its last segment.
+            if status == 404 or time_s < max(streams[key[:2]].values()) + retention_s:
+                message = f"{message}: status={status} after a segment was listed"
+                yield Violation("P8", time_s, message)
     for offer in history["offer"]:
         if not offer["renditions"]:
             yield Violation("P20", offer["time_s"], f"{offer['channel']}: no valid variant")
