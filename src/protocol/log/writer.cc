@@ -301,9 +301,13 @@ void Writer::schedule_timeout() {
 }
 
 void Writer::handle_timeout() {
-  timeout_time_ = context_.get_time();
+  // After a stall of this process, replies may be waiting. The next timeout then decides.
+  const Duration stall_duration = context_.get_time() -
+                                  std::exchange(timeout_time_, context_.get_time()) -
+                                  kUrgentHeartbeatInterval;
   if (!has_ended()) {
-    if (get_renewal_age() >= context_.get_settings().lease_duration + kSuspensionTimeout &&
+    if (get_renewal_age() - std::max(stall_duration, {}) >=
+            context_.get_settings().lease_duration + kSuspensionTimeout &&
         !ignores_deposition()) {
       context_.report(
           {.name = "lease_lost", .log_id = log_id_, .epoch = epoch_, .detail = "expired"});
