@@ -31,6 +31,21 @@ A silent source that was already asked is not asked again until it answers, or a
 that holds no part, emptied it for good: a relay waited for the budget, its children timed out, and their first requests then waited too. Now a first request is free, unless that very push is overdue, and
 a silent source has a reserve that slow ones cannot spend.
 
+**The budget also took lost replicas for slow ones, which broke P3.** `RecoveryArchiveTest.ListedPartsOfTheOpenSegmentKeepTheirUrls` got 503 for a part that two live nodes held. Only a subscription marks a source as silent,
+and the root of a recovery's archive has none. Without a live edge, a segment's size is estimated at 2 MiB. A request for a part also fetches its segment, which nobody has if it was open. That fetch cycled through the lost replicas every 250 ms,
+and so spent 16 MiB in about 2 s. The next request then waited at the first lost replica, for a refill of 0.5 MiB/s.
+
+| Option | Verdict |
+| --- | --- |
+| Charge the reserve for silent sources | Rejected by computation: it has 17 MiB here, and failovers need it |
+| Never charge a source without a subscription | Rejected: a slow holder would then have its segments fetched from all the others too |
+| **Charge it only if the transport has had an acknowledgment from it since the request** | Chosen. It passes the test by itself |
+
+Still open: an edge asks its healthy relay for that missing segment again every 700 ms, for up to 5 s, at 2 MiB each. By computation that can empty the edge's reserve for slow sources. First requests and failovers do not depend on it.
+
+The same review found a missing wakeup. A fetch that timed out freed its slot after the free slots had been counted, and requested no update. Elsewhere a subscription's timer brings one within about a second;
+at an archive's root a queued fetch never started. `LostHolderTest` fails without either fix.
+
 Barriers and probes have no budget. Each channel sends at most four repetitions a second, slowed by the backoff factor, and a shared budget would let one channel without a quorum delay the failover of the others.
 
 ## Evidence

@@ -1,3 +1,5 @@
+#include "delivery/relay/segment_fetcher.h"
+
 #include <gtest/gtest.h>
 
 #include "delivery/test_network.h"
@@ -61,6 +63,59 @@ TEST(SegmentFetcherTest, RepeatsFewBytesWhileEverySourceIsSlow) {
   EXPECT_LT(fetch_count, kSegmentCount / 2);
   network.filter = nullptr;
   EXPECT_LT(network.measure_delivery({kRelay}), 1s);
+}
+
+// The root of a recovery's archive, whose only holder is lost. No subscription causes an update.
+class LostHolderTest : public testing::Test {
+ protected:
+  LostHolderTest() {
+    context_.set_link_source([](const NodeId&) { return LinkEstimate(); });
+    upstream_.set_route(
+        {.sources = {{.node_id = "a", .role = Source::Role::kFetchOnly, .is_origin = true}}});
+  }
+
+  // Returns the segments that were requested meanwhile.
+  std::set<Sequence> advance_time(Duration duration) {
+    std::set<Sequence> sequences;
+    for (const MonotonicTime end = context_.get_time() + duration; context_.get_time() < end;) {
+      context_.set_time(context_.get_time() + 10ms);
+      context_.get_timers().run_due_timers(context_.get_time());
+      while (std::exchange(needs_update_, false)) {
+        upstream_.select_sources();
+        fetcher_.send_due_requests();
+        timer_.replace_schedule();
+      }
+      for (const Effect& effect : context_.drain_effects([](const pb::Message&) {})) {
+        sequences.insert(
+            std::get<SendMessage>(effect).message.delivery().fetch_request().sequence());
+      }
+    }
+    return sequences;
+  }
+
+  Context context_{{}, 1, MonotonicTime(1h)};
+  bool needs_update_ = false;
+  UpdateTimer timer_{context_, [this] { needs_update_ = true; }};
+  RetryBudget budget_{context_};
+  Upstream upstream_{context_, timer_, budget_, 1, kSourceLog + 1};
+  SegmentFetcher fetcher_{context_, timer_, budget_, upstream_, kSourceLog};
+};
+
+TEST_F(LostHolderTest, UnacknowledgedRequestsSpendNoRetryBudget) {
+  fetcher_.start_fetch(Sequence{0}, false);
+  ASSERT_TRUE(advance_time(4s).contains(0));
+  EXPECT_TRUE(budget_.try_repeat_fetch(std::size_t{16} << 20, false));
+}
+
+TEST_F(LostHolderTest, QueuedFetchStartsWhenTheOthersTimeOut) {
+  constexpr Sequence kQueuedSequence = 4;
+  for (Sequence sequence = 0; sequence < kQueuedSequence; ++sequence) {
+    fetcher_.start_fetch(sequence, false);
+  }
+  advance_time(4s);
+  fetcher_.start_fetch(kQueuedSequence, false);
+  ASSERT_FALSE(advance_time(900ms).contains(kQueuedSequence));
+  EXPECT_TRUE(advance_time(200ms).contains(kQueuedSequence));
 }
 
 }  // namespace
