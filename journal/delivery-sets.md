@@ -34,6 +34,21 @@ Simulated, with one seed: a fortieth of the fleet with the full 3,333 viewers pe
 
 The smallest channel here has 540 viewers, so this says little about the long tail of 3,000 channels, where one region gains most.
 
+## The busiest member in a raid
+
+`SpreadsARaidWithoutRefusal` sends 10,000 joins to 120 nodes in 2 s. Its first bound, 550, was a guess, and failed once an entry node routed 30 joins. The second, 633, added all 83 joins of an entry node to that guess.
+The design gives this:
+
+| Term | Viewers |
+| --- | --- |
+| A member admits routed joins up to | 500 |
+| Its count of them decays with a time constant of 6 s, and an entry node routes for 30/83 of the 2 s | 60 |
+| It serves its own later joins, as every node does | 53 |
+| Bound, which the test now computes | 613 |
+| Measured: six members have 566 to 606, and 109 nodes have 52 or 53 | 606 |
+
+The system is unchanged. The decay hands a viewer over from the count of joins to the count of segment requests. Utilization, not the 500, protects a node from overload.
+
 ## What is open
 
 - **The default is still no region.** A region per cabinet keeps every viewer in its cabinet too, and fetches a quarter as much, so it should replace the 50% rule. It has not run under the overload scenarios, or with real processes.

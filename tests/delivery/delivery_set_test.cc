@@ -106,11 +106,14 @@ TEST_F(DeliverySetTest, SpreadsARaidWithoutRefusal) {
   start_network(1);
   constexpr int kJoinCount = 10'000;
   run_segment(kJoinCount);
-  // In a surge, a member also serves the joins that enter there.
-  for (const auto& [node_id, count] : viewer_counts_) {
-    EXPECT_LE(count, SetRouter::kMemberViewerCount * 11 / 10 + kJoinCount / node_ids_.size())
-        << node_id;
-  }
+  // An entry node routes its first 30 joins, and serves the rest. While joins are routed, a
+  // member's count of them decays with a time constant of 6 s, and it admits that many more.
+  constexpr double kRoutedJoinCount = 30;
+  const double entry_join_count = kJoinCount / static_cast<double>(node_ids_.size());
+  const double routing_duration_s = 2 * kRoutedJoinCount / entry_join_count;
+  const double max_count = SetRouter::kMemberViewerCount * (1 + routing_duration_s / 6) +
+                           entry_join_count - kRoutedJoinCount;
+  for (const auto& [node_id, count] : viewer_counts_) EXPECT_LE(count, max_count) << node_id;
   EXPECT_LE(network_->max_peer_count, FanInAudit::kMaxPeerCount);
 }
 
