@@ -35,7 +35,7 @@ One link in virtual time at a measured loss of 1% (`urgency_test.cc`):
 | A small request and its reply, every 2 s | 5 or 6 packets (computed) | 2 |
 | Chunks of 116 KB | 100 packets and parity; 2.4 acknowledgements (computed) | 100; under 0.4 |
 
-A relay at 1% loss now sends 1 to 3% more bytes than it receives, where 0.4.0 sent 6 to 10% more, on top of the parity in its input.
+A relay at 1% loss now sends 1 to 3% more bytes than it receives, where 0.4.0 sent 6 to 12% more, on top of the parity in its input.
 
 `reference_network.json`, cut to 130 s, eight cabinet losses and surges of 60 viewers, on three cores of a host with a load average of about 120. One run each, so this shows no more than the absence of a large regression:
 

@@ -27,3 +27,8 @@ I expected a pause alone to settle. It does not, because the wait reports a back
 Exact credit in bytes would need accounting per link in the queue, and an update whose loss stalls the link. A pause ends by itself.
 
 Credit only moves the backlog to the senders, which drop after 10 s or 32 MiB. A relay that is offered more than it can carry must still shed streams.
+
+## With real processes
+
+A relay of 8 ladders was stopped for 50 ms after every 0.8 ms of running, for 16 s. It got 0.027 cores, about half of its usual time. Its watchers still received every segment, with a p99 of 1.4 s, and 0.19 s in the next window. It dropped no message.
+Release 0.4.0 delivered 34%, and had a p99 of 6 s in the next window. That is one run each, on three shared cores that 0.4.0's origins saturated, so the comparison favors the new build. I did not repeat the collapse at 352 renditions.
