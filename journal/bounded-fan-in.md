@@ -21,6 +21,17 @@ up to 2,400 handshakes and subscribers at the nodes that also commit the channel
 **The bypass had a second job.** A root that reaches one replica answers probes, but confirms no barrier. Its edges used to escape after 750 ms by asking the replicas.
 A root now reports `connected` only with a quorum. That report is also true of a real loss of quorum, which no substitute can repair, so it takes effect after 500 ms at each tier and for each further substitute.
 
+**The tree ignored zones.** In simulator seed 37 both roots were in the zone that failed. The log recovered in 0.7 s, but only roots ask replicas, and another cabinet became one only after the controllers had suppressed the old ones. P9 failed.
+With 60 cabinets in 3 zones, one channel in 20,000 has all 8 roots in a given zone, so 14% of zone losses would stop one of 3,000 channels. It is more common that one cabinet has all six of its sources there.
+
+| Option | Verdict |
+| --- | --- |
+| Interleave the zones in the order of cabinets | Rejected: the order excludes cycles while directories differ, so it may depend only on names |
+| Let any relay without a source ask the replicas | Rejected: that is the unbounded fan-in again |
+| **If both parents share another zone, take the first substitute from outside it; become a root if no earlier cabinet is outside** | Chosen. By induction over the order, every surviving cabinet has a connected source among its first three. It adds one root, and changes nothing without zones |
+
+A replica reserves no room for that root's two relays. They are refused only if it already serves 128 peers.
+
 ## Slow is not dead
 
 Three paths brought a slow relay the same bytes again: a fetch after 700 ms at the next source, a whole segment after one dropped chunk, and a move of the pushes, which restarts the chunks.

@@ -44,6 +44,35 @@ TEST(RelayTreeTest, BoundsFanOutWithSixtyCabinets) {
   }
 }
 
+TEST(RelayTreeTest, ConnectsEveryCabinetWithoutTheZoneOfAllEightRoots) {
+  constexpr int kCabinetCount = 60;
+  constexpr std::size_t kLostCabinetCount = 20;
+  TestNetwork unzoned(kCabinetCount, 1);
+  const std::vector<std::string_view> cabinets =
+      sort_cabinets(unzoned.get_node("c0-n0").context.get_directory(), unzoned.config.id());
+  TestNetwork network(kCabinetCount, 1, 1, [&](pb::NodeInfo& node) {
+    const auto index =
+        static_cast<std::size_t>(std::ranges::find(cabinets, node.cabinet()) - cabinets.begin());
+    node.set_zone(fmt::format("z{}", index / kLostCabinetCount));
+  });
+  std::set<NodeId> connected_ids;
+  int root_count = 0;
+  for (std::size_t index = kLostCabinetCount; index < cabinets.size(); ++index) {
+    const NodeId node_id = fmt::format("{}-n0", cabinets[index]);
+    const std::vector<Source> sources = get_route(network, node_id).sources;
+    ASSERT_GE(sources.size(), 3U);
+    if (sources.front().is_origin) {
+      ++root_count;
+    } else {
+      EXPECT_TRUE(std::any_of(sources.begin(), sources.begin() + 3, [&](const Source& source) {
+        return connected_ids.contains(source.node_id);
+      })) << node_id;
+    }
+    connected_ids.insert(node_id);
+  }
+  EXPECT_EQ(root_count, 1);
+}
+
 TEST(RelayTreeTest, SendsSegmentAcrossEachUplinkOnce) {
   TestNetwork network(20, 4);
   network.save_segments();

@@ -1,12 +1,14 @@
 #include "delivery/relay/relay_tree.h"
 
 #include <algorithm>
+#include <optional>
 #include <span>
 #include <tuple>
 
 #include "core/channel.h"
 #include "core/digest.h"
 #include "core/merge_archive.h"
+#include "core/topology.h"
 
 namespace vmesh::delivery {
 namespace {
@@ -55,7 +57,8 @@ class CabinetOrder {
   [[nodiscard]] int get_own_level() const { return get_level(own_index_); }
 
   // Returns the two parents of this node's cabinet, and then its substitutes. Returns none for a
-  // root, which a cabinet also becomes if fewer than two earlier ones are left.
+  // root, which a cabinet also becomes if fewer than two earlier ones are left, or if those are all
+  // in one other zone. One of the first three thus survives the loss of any other zone.
   [[nodiscard]] std::vector<std::size_t> select_parents() const {
     if (own_index_ < root_count_) return {};
     const std::size_t first_index = get_first_parent_index(own_index_);
@@ -63,15 +66,23 @@ class CabinetOrder {
     for (const std::size_t index : {first_index, first_index + 1}) {
       if (is_stable(index)) indexes.push_back(index);
     }
+    add_substitutes(self_.cabinet(), own_index_, kRelayCount, indexes);
+    if (indexes.size() < kRelayCount) return {};
+    if (const std::string_view zone = get_cabinet_zone(indexes.front());
+        zone == get_cabinet_zone(indexes.back()) && zone != get_zone(self_)) {
+      add_substitutes(self_.cabinet(), own_index_, kRelayCount + 1, indexes, zone);
+      if (indexes.size() == kRelayCount) return {};
+    }
     add_substitutes(self_.cabinet(), own_index_, kRelayCount + kSubstituteCount, indexes);
-    if (indexes.size() < kRelayCount) indexes.clear();
     return indexes;
   }
 
   // Extends `indexes` to `count` other cabinets before `end_index`, by a hash of `child`. A first
   // relay prefers earlier levels, so that the tree gets no deeper.
   void add_substitutes(std::string_view child, std::size_t end_index, std::size_t count,
-                       std::vector<std::size_t>& indexes) const {
+                       std::vector<std::size_t>& indexes,
+                       std::optional<std::string_view> excluded_zone = {}) const {
+    if (indexes.size() >= count) return;
     const std::uint64_t seed = compute_hash(child, config_.id());
     std::vector<std::tuple<bool, std::uint64_t, std::size_t>> candidates;
     for (std::size_t index = 0; index < std::min(end_index, ranks_.size()); ++index) {
@@ -83,7 +94,7 @@ class CabinetOrder {
     std::ranges::sort(candidates);
     for (const auto& [is_deep, hash, index] : candidates) {
       if (indexes.size() >= count) return;
-      if (is_stable(index)) indexes.push_back(index);
+      if (is_stable(index) && get_cabinet_zone(index) != excluded_zone) indexes.push_back(index);
     }
   }
 
@@ -100,6 +111,11 @@ class CabinetOrder {
     int level = 0;
     for (; index >= root_count_; index = get_first_parent_index(index)) ++level;
     return level;
+  }
+
+  [[nodiscard]] std::string_view get_cabinet_zone(std::size_t index) const {
+    const auto& node_ids = directory_.get_cabinets().at(std::string(ranks_[index].second));
+    return get_zone(*directory_.find_node(*node_ids.begin()));
   }
 
   [[nodiscard]] bool is_stable(std::size_t index) const {
