@@ -89,21 +89,25 @@ class EtcdClientTest : public testing::Test {
     return wait_for_result<StoreWriteResult>(
         [&](auto callback) { client->write_entry(write, callback); });
   }
-  void start_watch(Revision after_revision) {
-    watched = {};
-    client->watch_entries({1, after_revision}, [this](StoreWatchResult result) {
-      result.entries.insert(result.entries.begin(), watched.entries.begin(), watched.entries.end());
-      watched = std::move(result);
-    });
-  }
-  // Returns all results of the watch, once it has reached `revision` or has ended.
-  StoreWatchResult wait_for_watch(Revision revision) {
-    io_context.restart();
-    while (watched.error.empty() &&
-           (watched.entries.empty() || watched.entries.back().revision < revision)) {
-      if (io_context.run_one_for(kRecoveryTimeout) == 0) break;
+  // Returns the writes after `after_revision`, once they reach `revision` or are compacted. As a
+  // controller does, it continues a watch that a change of the selected member has ended.
+  StoreWatchResult watch_until(Revision after_revision, Revision revision) {
+    const auto all = std::make_shared<StoreWatchResult>(StoreWatchResult{.error = "not started"});
+    const auto get_revision = [&] {
+      return all->entries.empty() ? after_revision : all->entries.back().revision;
+    };
+    const MonotonicTime deadline = MonotonicClock::now() + kRecoveryTimeout;
+    while (get_revision() < revision && !all->is_compacted && MonotonicClock::now() < deadline) {
+      if (!std::exchange(all->error, {}).empty()) {
+        client->watch_entries({1, get_revision()}, [all](StoreWatchResult result) {
+          result.entries.insert(result.entries.begin(), all->entries.begin(), all->entries.end());
+          *all = std::move(result);
+        });
+      }
+      io_context.restart();
+      io_context.run_one_for(1s);
     }
-    return watched;
+    return *all;
   }
   EtcdClient::Response call_method(std::string_view method, const nlohmann::json& body) {
     return wait_for_result<EtcdClient::Response>([&](auto callback) {
@@ -130,7 +134,6 @@ class EtcdClientTest : public testing::Test {
   std::array<std::unique_ptr<ChildProcess>, kMemberCount> members;
   std::vector<net::HttpAddress> endpoints;
   std::unique_ptr<EtcdClient> client;
-  StoreWatchResult watched;
 };
 
 TEST_F(EtcdClientTest, AgreesWithMemoryStoreOnRandomOperations) {
@@ -160,9 +163,8 @@ TEST_F(EtcdClientTest, AgreesWithMemoryStoreOnRandomOperations) {
     EXPECT_EQ(actual.entries, expected.entries);
   }
   StoreWatch watch{.after_revision = 3};
-  start_watch(watch.after_revision);
-  EXPECT_EQ(wait_for_watch(expected_store.get_revision()).entries,
-            expected_store.advance_watch(watch).entries);
+  const StoreWatchResult actual = watch_until(watch.after_revision, expected_store.get_revision());
+  EXPECT_EQ(actual.entries, expected_store.advance_watch(watch).entries);
 }
 
 TEST_F(EtcdClientTest, DistinguishesConflictFromRefusalForLackOfSpace) {
@@ -189,29 +191,31 @@ TEST_F(EtcdClientTest, ReadsEntriesOfSeveralPages) {
     ASSERT_EQ(call_method("kv/txn", {{"success", puts}}).error, "");
   }
   EXPECT_EQ(execute(StoreRead{.is_full = true}).entries.size(), kEntryCount);
-  start_watch(2);
-  EXPECT_EQ(wait_for_watch(1 + digits.size()).entries.size(), kEntryCount - digits.size());
+  EXPECT_EQ(watch_until(2, 1 + digits.size()).entries.size(), kEntryCount - digits.size());
 }
 
 TEST_F(EtcdClientTest, WatchesDeletionsAndForeignKeysAndReportsCompaction) {
-  start_watch(1);
   ASSERT_EQ(execute(StoreWrite{.key = "ke", .value = "value"}).revision, 2);
   ASSERT_EQ(call_method("kv/put", {{"key", "b3RoZXI="}}).error, "");
   ASSERT_EQ(call_method("kv/deleterange", {{"key", "L3ZtZXNoL3YxL2tl"}}).error, "");
-  EXPECT_EQ(wait_for_watch(4).entries,
+  EXPECT_EQ(watch_until(1, 4).entries,
             (std::vector<StoreEntry>{{"ke", "value", 2}, {"", "", 3}, {"ke", "", 4, true}}));
 
   ASSERT_EQ(call_method("kv/compaction", {{"revision", "4"}, {"physical", true}}).error, "");
-  start_watch(1);
-  EXPECT_TRUE(wait_for_watch(4).is_compacted);
+  ASSERT_EQ(read_until_success().revision, 4);  // The selected member has applied the compaction.
+  EXPECT_TRUE(watch_until(1, 4).is_compacted);
 }
 
 TEST_F(EtcdClientTest, EndsWatchWhenItsMemberExits) {
-  start_watch(1);
-  ASSERT_EQ(execute(StoreWrite{.key = "key"}).revision, 2);
-  ASSERT_EQ(wait_for_watch(2).error, "");
-  members.front().reset();
-  EXPECT_NE(wait_for_watch(3).error, "");
+  std::vector<StoreWatchResult> results;
+  client->watch_entries({1, 1},
+                        [&](StoreWatchResult result) { results.push_back(std::move(result)); });
+  io_context.restart();
+  while (results.empty()) io_context.run_one();
+  members = {};
+  while (results.back().error.empty() && io_context.run_one_for(kRecoveryTimeout) != 0) {
+  }
+  EXPECT_NE(results.back().error, "");
 }
 
 // A signal takes effect later, so this waits until the child has stopped.

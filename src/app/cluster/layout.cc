@@ -8,6 +8,7 @@
 #include <array>
 #include <boost/asio/ip/address_v4.hpp>
 #include <cstdlib>
+#include <set>
 #include <sstream>
 
 #include "core/error.h"
@@ -136,6 +137,19 @@ std::string format_group_name(char prefix, const std::vector<int>& numbers, int 
   return cabinet > std::ssize(numbers) ? "" : fmt::format("{}{}", prefix, numbers[cabinet - 1]);
 }
 
+// The first cabinet of each zone, and then the first others.
+std::set<int> select_etcd_cabinets(const ClusterSpec& spec) {
+  std::set<int> cabinets;
+  std::set<int> zones;
+  for (int index = 0; index < std::ssize(spec.zones); ++index) {
+    if (cabinets.size() < kEtcdMemberCount && zones.insert(spec.zones[index]).second) {
+      cabinets.insert(index + 1);
+    }
+  }
+  for (int cabinet = 1; cabinets.size() < kEtcdMemberCount; ++cabinet) cabinets.insert(cabinet);
+  return cabinets;
+}
+
 void write_config_file(const Process& process, const toml::table& table) {
   std::ostringstream text;
   text << table << '\n';
@@ -257,7 +271,7 @@ Manifest plan_cluster(const fs::path& directory, const ClusterSpec& spec) {
     manifest.processes.push_back(create_process(directory, spec, role, cabinet, name, octet));
   };
   const int cabinet_count = static_cast<int>(spec.cabinet_sizes.size());
-  for (int cabinet = 1; cabinet <= kEtcdMemberCount; ++cabinet) {
+  for (const int cabinet : select_etcd_cabinets(spec)) {
     add_process(kEtcdRole, cabinet, kEtcdRole, kEtcdOctet);
   }
   const std::vector<Process> etcd_members = manifest.processes;
