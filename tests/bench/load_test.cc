@@ -101,7 +101,10 @@ TEST(EventLoopTest, OmitsTimersFromTheLatenessOnlyAfterItsEnd) {
   Timer timer(loop, [] {});
   const auto fire_timer = [&] {
     timer.schedule_after(0);
-    while (timer.is_linked()) loop.run_until(loop.get_time() + 0.001);
+    // On a slow machine, a short timeout ends before the loop's first iteration.
+    for (Seconds timeout = 0.001; timer.is_linked(); timeout *= 2) {
+      loop.run_until(loop.get_time() + timeout);
+    }
   };
   fire_timer();
   const auto buckets = loop.get_lateness().get_buckets();
