@@ -18,4 +18,5 @@ if(NOT VMESH_SANITIZE STREQUAL thread)
                                   simulation_test.cc)
 endif()
 target_link_libraries(sim_test simulator_library GTest::gmock_main)
-gtest_discover_tests(sim_test DISCOVERY_MODE PRE_TEST)
+# These take longest, so CTest starts them first.
+gtest_discover_tests(sim_test DISCOVERY_MODE PRE_TEST PROPERTIES COST 100)

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <future>
+#include <map>
 #include <set>
 #include <string>
 
@@ -96,6 +98,7 @@ INSTANTIATE_TEST_SUITE_P(FirstSeed, LowLatencySeedTest, testing::Values(1, 11, 2
 #ifdef VMESH_TEST_HOOKS
 
 constexpr std::uint64_t kMaxDetectionSeed = 1000;
+constexpr std::uint64_t kThreadCount = 8;  // Some defects show in one of hundreds of seeds.
 constexpr std::uint64_t kZombieSeedCount = 60;
 
 struct Defect {
@@ -115,11 +118,19 @@ class DefectTest : public testing::TestWithParam<Defect> {
 
 TEST_P(DefectTest, ViolatesTheExpectedPromise) {
   set_defect(GetParam().name);
-  for (std::uint64_t seed = 1; seed <= kMaxDetectionSeed; ++seed) {
-    const RunResult result = run_simulation(seed, GetParam().options);
-    if (!GetParam().promises.contains(result.violated_promise)) continue;
-    fmt::print("{}\n", format_failure(seed, result));
-    return;
+  const Defect& defect = GetParam();
+  for (std::uint64_t first_seed = 1; first_seed <= kMaxDetectionSeed; first_seed += kThreadCount) {
+    std::map<std::uint64_t, std::future<RunResult>> runs;
+    for (std::uint64_t seed = first_seed; seed < first_seed + kThreadCount; ++seed) {
+      runs[seed] = std::async(std::launch::async,
+                              [seed, &defect] { return run_simulation(seed, defect.options); });
+    }
+    for (auto& [seed, run] : runs) {
+      const RunResult result = run.get();
+      if (!defect.promises.contains(result.violated_promise)) continue;
+      fmt::print("{}\n", format_failure(seed, result));
+      return;
+    }
   }
   FAIL() << "no seed up to " << kMaxDetectionSeed << " detects the defect";
 }
