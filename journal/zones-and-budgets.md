@@ -8,6 +8,8 @@ decoder, so the change was to treat every rendition so, the source too. Standbys
 It costs granularity. A ladder is 0.91 cores where the largest rendition was 0.49, so 75 channels on 60 nodes give some nodes 1.82 cores instead of at most 1.57. On 1,000 nodes with 1,250 channels, 276 of 5,000 first
 standbys then move once, off the nodes that received a second ladder. After that, no cabinet's loss takes a node above 70% of its budget.
 
+A channel with one encoder is never split. Splitting off its source relieved no node, and caused regroupings later, which several controllers did at once. In one overload test, three equal channels then shared a node.
+
 Repair used to undo the grouping off air: each rendition's first healthy standby became its first candidate, on four nodes. An off-air channel is now regrouped at once, which costs no epoch.
 
 ## Off-air channels

@@ -285,6 +285,19 @@ TEST(PlacementTest, SplitsH264LadderThatFitsNoNode) {
   EXPECT_EQ(fleet.measure_spread().decoder_count, 3);
 }
 
+TEST(PlacementTest, NeverSplitsSourceFromItsOnlyEncoder) {
+  Fleet fleet(3, 1);
+  for (int index = 0; index < 7; ++index) {
+    pb::ChannelRecord record;
+    *record.mutable_config() = parse_channel_request(fmt::format(
+        R"({{"channel": "{}", "ladder": [{{"name": "low", "bitrate_bps": 50000, "cpu_us_per_frame": 60000}}]}})",
+        index));
+    record.mutable_config()->set_id(index + 1);
+    ASSERT_TRUE(place_channel(fleet.model, record));
+    EXPECT_EQ(list_primary_group(record, 0).size(), 2);
+  }
+}
+
 TEST(PlacementTest, BalancesLoadWhenCapacityIsShort) {
   Fleet fleet(3, 1);
   ASSERT_TRUE(fleet.add_channels(30));

@@ -74,7 +74,7 @@ const Node* choose_next_candidate(const LoadModel& model, const pb::ChannelRecor
   });
 }
 
-// Returns the node for all primaries of `record`, or null if they fit none.
+// Returns the node for all primaries of `record`, or null if they must be split.
 const Node* choose_ladder_node(const LoadModel& model, const pb::ChannelRecord& record,
                                Constraints constraints) {
   const std::vector<int> ladder = list_renditions(record.config());
@@ -83,6 +83,11 @@ const Node* choose_ladder_node(const LoadModel& model, const pb::ChannelRecord& 
   constraints.uplink_bps = get_group_uplink_bps(record.config(), ladder);
   constraints.seed = record.config().id();
   const Node* node = choose_primary(model, record, cost, constraints);
+  // Splitting off the source alone would relieve no node.
+  const auto has_encoder = [](const pb::RenditionConfig& rendition) {
+    return rendition.cpu_us_per_frame() != 0;
+  };
+  if (std::ranges::count_if(record.config().renditions(), has_encoder) <= 1) return node;
   const bool fits = node != nullptr && has_reserve(*node, Basis::kOnAir, cost) &&
                     get_overload(*node, get_budget_basis(model, record), cost) == 0;
   return fits ? node : nullptr;
