@@ -89,9 +89,10 @@ struct ProtocolLevelRaised {
   std::uint32_t level = 0;
 };
 
-using LogUpdate =
-    std::variant<DirectoryUpdate, ReplicaState, LiveEdgeAdvanced, ChunksCommitted, MirrorExpired,
-                 ReadResponse, LookupResponse, HeartbeatObserved, StopBegun, ProtocolLevelRaised>;
+// A SendMessage is the forged push of the defect zombie_primary, for a peer's delivery port.
+using LogUpdate = std::variant<DirectoryUpdate, ReplicaState, LiveEdgeAdvanced, ChunksCommitted,
+                               MirrorExpired, ReadResponse, LookupResponse, HeartbeatObserved,
+                               StopBegun, ProtocolLevelRaised, SendMessage>;
 // The changes of one input of the log core. Read barriers require that the delivery core handles a
 // batch before any input that it takes after the log core's next input has begun.
 using LogUpdates = CoreBatch<LogUpdate>;

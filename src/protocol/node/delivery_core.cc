@@ -117,6 +117,7 @@ class DeliveryCore::Services {
                      context_.get_directory().raise_protocol_level(raised.level);
                    },
                    [&](StopBegun&) { context_.begin_stop(); },
+                   [&](SendMessage& send) { context_.emit(std::move(send)); },
                    [&](auto& change) { mirror_.apply_update(std::move(change)); }},
         update);
   }

@@ -4,6 +4,7 @@
 
 #include "control/agent.h"
 #include "core/channel.h"
+#include "core/defects.h"
 #include "core/delivery_port.h"
 #include "core/ingest_protocol.h"
 #include "core/overloaded.h"
@@ -127,8 +128,19 @@ class LogCore::Services {
         poll_soon();
       }
     }
+    if (has_defect("zombie_primary")) divert_forged_pushes(effects);
     exporter_.publish_changes();
     return effects;
+  }
+
+  // A node reads pushes only at its delivery port.
+  void divert_forged_pushes(std::vector<Effect>& effects) {
+    std::erase_if(effects, [this](const Effect& effect) {
+      const auto* send = std::get_if<SendMessage>(&effect);
+      if (send == nullptr || !send->message.has_delivery()) return false;
+      publisher_.publish_urgently(*send);
+      return true;
+    });
   }
 
   void handle_request(DeliveryRequest request) {
