@@ -1,0 +1,34 @@
+# The time of the full test run
+
+It took 42 to 57 minutes on 32 cores. The goal is 25 on a fresh machine.
+
+## Where it went
+
+| Step, release 0.4.0 | Measured |
+| --- | --- |
+| A release build with the tests | 3,800 CPU seconds: tests 1,280, protocol 800, app 630. About 55% is parsing and template instantiation |
+| One file under AddressSanitizer | 2.5 to 3 times its release time |
+| 225 cluster tests on one build | About 12 to 20 s each, at 0.55 cores. They ran three times in sequence on seven workers, so about four of 32 cores were busy |
+
+## Options
+
+| Change | Gain by itself | Kept |
+| --- | --- | --- |
+| One pool of 22 workers for the cluster tests of all builds and the bug scripts | 767 tests in 536 s, beside other work; one build alone had taken 505 s on nine workers | Yes |
+| Precompiled library headers | 64 to 53 CPU minutes for the release build, one run each. Half of a small file's time, and 15% of a large one's | Yes |
+| clang-tidy at idle priority beside the other steps, with a cache keyed by its exact input | It leaves the critical path. Not timed alone | Yes |
+| One CTest pool for the three builds, with the simulator's tests first | One tail instead of three. Not timed alone | Yes |
+| No single-threaded unit tests under ThreadSanitizer | Six test programs fewer to build and run | Yes |
+| The 39 expected failures move to `./run open-bugs` | They detected only a broken setup | Yes. It is one check fewer in each run |
+| Clang for the sanitizer builds | 27 to 41% of the compile time of three files | No: it changes what the sanitizers check, and was not tried on the whole tree |
+| `-O0` for tests | 28% on one test file, and nothing on a protocol file | No |
+
+## What went wrong
+
+- GCC 12 reports false `-Warray-bounds` errors in `std::string` with a precompiled header. That warning is now off; AddressSanitizer covers it at run time.
+- ccache shares objects between checkouts only if they have the same precompiled header file, which GCC does not write reproducibly. The header must itself come from the cache, so `./run` sets ccache's options.
+- The test of a deliberate defect searches seeds until one detects it, and every protocol change reshuffles them. `merge_keeps_names` moved to seed 206 (7 of 400 detect it), which takes over 15 minutes under AddressSanitizer. The search now uses eight threads, over the same seeds.
+- Three of release 0.4.0's tests failed once at a load of 120 from compilers: two of browsers, and one of encoder overload. So no compiler runs beside the tests.
+- A test that needs `VMESH_TEST_HOOKS` does not run on the release build. One of them was broken for an hour by the split of the cores, unseen.
+
+`tests/bugs/` still has eight harnesses and its 220 scripts outside the full run. They found a placement regression of this redesign, so they should go only after it.
