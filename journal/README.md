@@ -27,6 +27,10 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Redialing stalled TCP streams](stream-redial.md)
 - [Recovering from a congestion collapse](congestion-collapse.md)
 - [Telling CPU overload from a hiccup](cpu-overload.md)
+- [Lease intervals and timers](lease-intervals.md)
+- [Parity and acknowledgements only where someone waits](message-urgency.md)
+- [Queues by class, and credit for the bulk lane](receiver-backlog.md)
+- [Slow hosts](slow-hosts.md)
 
 ## Storage
 
@@ -71,6 +75,14 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Low-latency playback, and other players](low-latency-playback.md)
 - [Rewind playlists](rewind.md)
 - [Ending a broadcast](channel-end.md)
+- [Bounded fan-in](bounded-fan-in.md)
+- [Which requests nginx may collapse](caching-proxy.md)
+- [One subscription and one barrier per channel](channel-subscriptions.md)
+- [Delivery sets](delivery-sets.md)
+- [Promise check after the split into two cores](promise-check-two-cores.md)
+- [The CPU time of a relayed byte: halved, and short of the goal](relay-bytes.md)
+- [Two cores in a node](two-cores.md)
+- [What a join may say about a broadcast that it has not seen](variant-attributes.md)
 
 ## Control plane
 
@@ -82,6 +94,8 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Draining, removing and rebalancing nodes](drain.md)
 - [Readiness of a node that nobody answers](readiness.md)
 - [What a large fleet costs, and what to do about cold channels](fleet-scale.md)
+- [The control plane for 100,000 channels](control-plane-scale.md)
+- [Placement: one node per ladder, zones, and budgets for what is on air](zones-and-budgets.md)
 
 ## Security
 
@@ -89,6 +103,7 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Security of the public ports](public-ports.md)
 - [Encrypting SRT with a key that is stored hashed](srt-encryption.md)
 - [Groups, key updates, TLS 1.2 and the record copy](tls-hardening.md)
+- [Packets sealed with exported keys](peer-packet-cipher.md)
 
 ## Interfaces
 
@@ -115,6 +130,11 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Baseline](baseline.md)
 - [Attempts that were left out at first](unfinished-attempts.md)
 - [Accounts of single runs](measurements-0.2.0.md)
+- [The time of the full test run](ci-time.md)
+- [The first redesign against release 0.4.0, on a quiet machine](first-redesign-figures.md)
+- [Running and checking the whole fleet](fleet-benchmark.md)
+- [Where the time goes at full size: release 0.4.0](full-size-0.4.0.md)
+- [A tenth of the fleet, before and after the first changes](tenth-size.md)
 
 [Checks of the integrated 0.3.0 code](release-checks.md) has the runs of whole scenarios, and the defects that they found.
 
@@ -442,3 +462,8 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [`vmesh watch` verified nothing after a `channel end`](bug-watch-after-channel-end.md)
 - [On a starved machine, a watched rendition paused before unwatched ones](bug-watched-rendition-paused.md)
 - [One crash of a worker committed black pictures](bug-worker-crash-commits-black.md)
+- [A slow audio clock moved the sound away from the picture without bound](bug-audio-clock-drift.md)
+- [mpv and VLC at an encoder's reconnection](bug-desktop-players-at-discontinuity.md)
+- [Three wrong answers of the dashboard and `channel show`](bug-operator-views.md)
+- [With parts, the page lost the first GOP of a session without B-frames](bug-page-drops-first-gop.md)
+- [Can a paused rendition serve N + 2 and not N + 1?](bug-paused-rendition-gap.md)
