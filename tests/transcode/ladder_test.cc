@@ -12,7 +12,6 @@ using testing::ElementsAre;
 class LadderTest : public TranscodeTest {
  protected:
   void start_ladder(Duration frame_cost) {
-    frame_cost_us = 40'000;
     nodes["d"].settings.frame_batch_duration = Settings().frame_batch_duration;
     start_stream();
     send_frames(10);
@@ -34,6 +33,7 @@ class LadderTest : public TranscodeTest {
 };
 
 TEST_F(LadderTest, ChunksEndAtSameFramesAndLeaveTogetherExceptLast) {
+  frame_cost_us = 40'000;
   start_ladder(10ms);
   send_frames(2 * kFps);
   EXPECT_EQ(pushed_frame_count, 2 * kFps);
@@ -49,15 +49,25 @@ TEST_F(LadderTest, ChunksEndAtSameFramesAndLeaveTogetherExceptLast) {
 }
 
 TEST_F(LadderTest, HungRenditionDelaysChunkOfAnotherByLessThanItsBatch) {
+  frame_cost_us = 15'000;
   start_ladder(10ms);
   send_frames(4);
   send_ingest(ingest::kFrame, ingest::encode_frame_index(2 * kFps + 4) + "payload");
   ASSERT_EQ(nodes["x"].encoder_jobs.size(), 3 * 5);
   nodes["x"].encoder_jobs.resize(10);  // The last rendition never answers.
-  advance_time(200ms);
+  advance_time(150ms);
   EXPECT_TRUE(send_times.empty());
-  advance_time(200ms);
+  advance_time(100ms);
   EXPECT_EQ(send_times[5].size(), 2);
+}
+
+TEST_F(LadderTest, CostlyEncoderGetsFramesBeforeItsChunkEnds) {
+  frame_cost_us = 48'000;
+  start_ladder(10ms);
+  for (int frame_count = 1; frame_count <= 2 * kFps; ++frame_count) {
+    send_frames(1);
+    EXPECT_GE(pushed_frame_count, frame_count - 1);
+  }
 }
 
 }  // namespace
