@@ -40,6 +40,7 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [An I/O error is not corruption](io-errors.md)
 - [Retention belongs to the channel](channel-retention.md)
 - [Shares of a disk, and space for repair](disk-shares.md)
+- [One batch schedule for frames, encoders and chunks](batch-schedule.md)
 
 ## Ingest and video
 

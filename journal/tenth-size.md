@@ -222,3 +222,14 @@ Stages count from when a segment's last frame was due, outside faults. The limit
 - **Wrong guess: regions would relieve the hosts.** In the simulator they cut a node's renditions from 245 to 65. Here they saved 2 to 4% of the packets before the faults, since a cabinet is one VM and its inner traffic is cheap.
   In the collapse, admission requests rose from 116 to 15,000 a second, subscriptions from 4,500 to 20,000, and handshakes fivefold. The trigger was not traced. D ran second on its VMs, with more steal (6.5% against 3.6%).
 - **The feedback loops are still there.** Once the hosts saturate, load rises as service falls, as in 0.4.0, and leases move although they have their own thread. The margin is larger; the overload manager is what is missing. `region` therefore has no default yet.
+
+## The 12-node reference, for comparison
+
+`reference_network` with its 20 losses, one run each at the same time on 16 cores, beside a linter. Both pass, without a violation or a move outside a fault.
+
+| ms | 0.4.0 | b735a73 |
+| --- | --- | --- |
+| Segment delay p99 | 175 | 189 |
+| Failover delay p99; maximum | 865; 946 | 864; 914 |
+
+This also settles a doubt from runs on three cores, where the failover p99 had reached 1.3 to 2.3 s just after a cabinet's restart: it does not with enough cores.
