@@ -23,6 +23,10 @@ It took 42 to 57 minutes on 32 cores. The goal is 25 on a fresh machine.
 | Clang for the sanitizer builds | 27 to 41% of the compile time of three files | No: it changes what the sanitizers check, and was not tried on the whole tree |
 | `-O0` for tests | 28% on one test file, and nothing on a protocol file | No |
 
+## Result
+
+On f7dabeb with warm caches, the whole run took 886 s: lint and builds 118, unit tests 244, and real processes 523. With warm caches, release 0.4.0 had taken 36 minutes.
+
 ## What went wrong
 
 - GCC 12 reports false `-Warray-bounds` errors in `std::string` with a precompiled header. That warning is now off; AddressSanitizer covers it at run time.

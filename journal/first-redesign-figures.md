@@ -40,3 +40,18 @@ This host is faster than the one on which the goals were set: 0.4.0 costs 0.13 c
 - **A clean relay's delay rose by 17 ms at p99.** Cold renditions are now pushed late in their segment, and a busy delivery thread wakes at most once per millisecond. Either may be the cause; they were not separated.
 - **A subscription still wakes 7 times a second,** against 9 before, so its CPU time did not fall although its packets halved. That count includes the viewer thread and the handoffs to it, for one blocking reload and one segment every 2 s.
 - **The 30 and the 2 frames/s rows are now nearly equal.** What remains is the rounds per segment, not the frames.
+
+## Again after the shorter batches of costly ladders
+
+0258f2b fixed a late last segment with shorter batches for ladders that encode slowly. The rows above all have a light ladder of 0.058 cores, which that change does not touch.
+So these runs, of f7dabeb, add the default ladder of 0.87 cores. Each cluster had 8 cores. 0.4.0's third run had 1 to 2.6 s of steal, and the others at most 0.2 s.
+
+| Cores per channel | 0.4.0, runs 1 to 3 | New, runs 1 to 3 | Wakeups/s, old; new |
+| --- | --- | --- | --- |
+| 48 kbit/s, 30 frames/s | 0.130, 0.130, 0.134 | 0.027, 0.032, 0.031 | 1,684; 363 |
+| 48 kbit/s, 2 frames/s | 0.087, 0.089, 0.096 | 0.023, 0.025, 0.029 | 936; 312 |
+| 6 Mbit/s outside encoder threads, light ladder | 0.171, 0.177, 0.192 | 0.061, 0.060, 0.059 | 1,849; 482 |
+| The same with the default ladder | 0.177, 0.185, 0.199 | **0.080, 0.081, 0.079** | 1,986; 836 |
+
+**A light ladder flatters the new design:** its batches may be long because a replay is cheap. The default ladder has 73% more wakeups, and misses the goal of 0.06 by a third.
+The same must hold at 48 kbit/s, which was not measured with the default ladder; `full_size` has that ladder.
