@@ -34,6 +34,8 @@ struct Settings {
   // Committed chunks are pushed ahead of their segment once this many bytes have accumulated. Fewer
   // fit into TCP's initial congestion window, and would gain nothing.
   std::uint64_t min_chunk_push_bytes = 16 << 10;
+  // A segment up to this size travels in its notice, together with the others of its ladder.
+  std::uint64_t max_inline_segment_bytes = 16 << 10;
   // The shape of the relay tree, which all nodes must share. Only the simulator changes it, to get
   // every position and `busy` replies with few nodes.
   std::size_t root_cabinet_count = 8;

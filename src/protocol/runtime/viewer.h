@@ -46,6 +46,7 @@ struct ViewerRequest {
   bool omits_parts = false;             // kJoin, kPlaylist: the query has kNoPartsParameter.
   std::optional<RewindQuery> rewind;    // kJoin, kPlaylist: the query has kRewindParameter.
   bool is_relative = false;             // kJoin, kPlaylist: the query has kRelativeParameter.
+  bool is_playing = false;  // kPlaylist: every viewer that waits has already requested a segment.
 };
 
 // The parts at the end of a media playlist. The defaults, for one without parts, ignore _HLS_part.
