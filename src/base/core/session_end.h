@@ -16,6 +16,8 @@ namespace vmesh {
       return "operator_ended";
     case pb::SessionEnd::CAUSE_KEY_ROTATED:
       return "key_rotated";
+    case pb::SessionEnd::CAUSE_SUSPENDED:
+      return "suspended";
     case pb::SessionEnd::CAUSE_INGEST_LOST:
       return "ingest_lost";
     default:

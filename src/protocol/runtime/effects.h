@@ -146,6 +146,7 @@ struct AdminResponse {
   RequestId request_id = 0;
   int status = 0;  // HTTP status code.
   std::string json;
+  std::string etag{};  // With its quotes. Empty to send none.
 };
 
 enum class Severity : std::uint8_t { kDebug, kInfo, kWarning };
