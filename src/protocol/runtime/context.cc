@@ -28,6 +28,7 @@ LinkEstimate Context::get_link(const NodeId& peer) const {
   return {.round_trip = {},
           .round_trip_variation = {},
           .processing_delay = link.processing_delay,
+          .congestion_delay = link.congestion_delay,
           .last_ack_time = now_};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 
@@ -22,6 +23,10 @@ struct LinkEstimate {
   // the fields above. A process that is short of CPU time is late, but has neither failed nor lost
   // the message, so a timeout that would repeat or move work must add this.
   Duration processing_delay{};
+  // The queueing delay that most links of this process share, as behind a full uplink or in a
+  // congested fleet. One slow peer does not raise it. Also set on the link of a node to itself.
+  Duration congestion_delay{};
+  Duration peer_congestion_delay{};  // The same, as the peer reports it of its own links.
   double loss_ratio = 0;  // Of recent packets to the peer. An outage is silence, not loss.
   std::uint64_t delivery_bytes_per_second = 0;
   // When the peer last acknowledged a new packet, which proves both directions of the path.
@@ -30,6 +35,10 @@ struct LinkEstimate {
   // The time within which a reply to a small message normally arrives.
   [[nodiscard]] Duration get_reply_timeout() const {
     return round_trip + 4 * round_trip_variation + processing_delay;
+  }
+  // The delay that load causes, at either process or in the network. More messages would add to it.
+  [[nodiscard]] Duration get_load_delay() const {
+    return processing_delay + std::max(congestion_delay, peer_congestion_delay);
   }
 };
 
