@@ -5,6 +5,7 @@
 #include "core/channel.h"
 #include "core/merge_archive.h"
 #include "core/write_stamp.h"
+#include "runtime/policy_store.h"
 
 namespace vmesh {
 namespace {
@@ -61,7 +62,15 @@ pb::ChannelConfig create_archive_config(const pb::ChannelConfig& config,
   return result;
 }
 
+bool is_public(const pb::ChannelConfig& config) {
+  return !is_signed(config) && !config.suspended();
+}
+
 }  // namespace
+
+Directory::Directory() : policy_store_(std::make_unique<PolicyStore>()) {}
+
+Directory::~Directory() = default;
 
 bool Directory::has_foreign_id(const pb::ChannelConfig& config) const {
   const auto is_foreign = [&](ChannelId channel_id) {
@@ -87,12 +96,43 @@ bool Directory::update_channel(const pb::ChannelConfig& config) {
   }
   if (has_foreign_id(config) || !replace_channel(config)) return false;
   update_archives(config);
+  policy_store_->remove_orphan_pages(config);
   if (listener_) listener_({true, channels_.at(config.name()).get_bytes()});
   return true;
 }
 
+void Directory::update_policy(const pb::PolicyEntries& entries) {
+  pb::PolicyEntries accepted;
+  if (entries.has_playback_keys()) {
+    const pb::PlaybackKeySet& known = policy_store_->get_keys();
+    has_conflict_ |= entries.playback_keys().version() > known.version() &&
+                     has_later_change(known, entries.playback_keys());
+    checksum_ -= policy_store_->get_key_checksum();
+    if (policy_store_->merge_keys(entries.playback_keys())) {
+      *accepted.mutable_playback_keys() = known;
+      highest_version_ = std::max(highest_version_, known.version());
+      if (unsaved_keys_) unsaved_keys_->has_playback_keys = true;
+    }
+    checksum_ += policy_store_->get_key_checksum();
+  }
+  for (const pb::RevocationPage& page : entries.revocation_pages()) {
+    const auto channel = channels_.find(page.channel());
+    if ((channel != channels_.end() && is_orphan_page(page, channel->second.get_message())) ||
+        !policy_store_->add_page(page)) {
+      continue;
+    }
+    *accepted.add_revocation_pages() = page;
+    if (unsaved_keys_) unsaved_keys_->page_ids.insert(page.id());
+  }
+  if (!accepted.has_playback_keys() && accepted.revocation_pages().empty()) return;
+  ++policy_change_count_;
+  if (listener_) listener_({.bytes = accepted.SerializeAsString(), .is_policy = true});
+}
+
 void Directory::apply_update(const DirectoryUpdate& update) {
-  if (update.is_channel) {
+  if (update.is_policy) {
+    if (pb::PolicyEntries entries; entries.ParseFromString(update.bytes)) update_policy(entries);
+  } else if (update.is_channel) {
     if (pb::ChannelConfig config; config.ParseFromString(update.bytes)) update_channel(config);
   } else if (pb::NodeInfo node; node.ParseFromString(update.bytes)) {
     update_node(node);
@@ -145,7 +185,10 @@ bool Directory::replace_channel(const pb::ChannelConfig& config) {
       channels_by_id_.erase(mapping);
     }
     changed_channels_.insert(known.id());
-    if (!known.deleted() && (config.deleted() || config.id() != known.id())) ++deletion_count_;
+    if (!known.deleted() && (config.deleted() || config.id() != known.id() ||
+                             (is_public(known) && !is_public(config)))) {
+      ++deletion_count_;
+    }
     if (is_stored) checksum_ -= compute_checksum(known);
     if (proves_deletion(known)) tombstone_ids_.erase(tombstone_ids_.find(known.id()));
   }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -22,10 +23,13 @@ namespace vmesh {
   return name.substr(0, name.find('@'));
 }
 
+class PolicyStore;
+
 // An entry that a directory has accepted.
 struct DirectoryUpdate {
   bool is_channel = false;
-  std::string bytes;  // A serialized ChannelConfig or NodeInfo.
+  std::string bytes;  // A serialized ChannelConfig, NodeInfo or PolicyEntries.
+  bool is_policy = false;
 };
 
 // A process's copy of the cluster's nodes and channels. Entries only move to higher versions, so
@@ -37,7 +41,8 @@ class Directory {
   using NodeMap = std::map<NodeId, CompactMessage<pb::NodeInfo>>;
   using CabinetMap = std::map<std::string, std::set<NodeId>>;
 
-  Directory() = default;
+  Directory();
+  ~Directory();
   Directory(const Directory&) = delete;
   Directory& operator=(const Directory&) = delete;
 
@@ -49,8 +54,11 @@ class Directory {
   bool update_channel(const pb::ChannelConfig& config);
   bool update_node(const pb::NodeInfo& node);
   void remove_node(const NodeId& node_id);
+  // Adds the playback keys, their deletions and the revocation pages that are new.
+  void update_policy(const pb::PolicyEntries& entries);
+  [[nodiscard]] const PolicyStore& get_policy_store() const { return *policy_store_; }
 
-  // `listener` gets each successful update_channel and update_node. Another directory that applies
+  // `listener` gets each successful update. Another directory that applies
   // them all in order is equal to this one.
   void set_listener(std::function<void(DirectoryUpdate)> listener) {
     listener_ = std::move(listener);
@@ -91,15 +99,15 @@ class Directory {
   // Rises with each change of a node.
   [[nodiscard]] std::uint64_t get_node_change_count() const { return node_change_count_; }
 
-  // Rises with each change of a node or a channel.
+  // Rises with each change of a node, a channel or the policy store.
   [[nodiscard]] std::uint64_t get_change_count() const {
-    return node_change_count_ + channel_change_count_;
+    return node_change_count_ + channel_change_count_ + policy_change_count_;
   }
 
-  // Rises whenever a name stops serving a channel id.
+  // Rises whenever a name stops serving a channel id, or stops serving it to everybody.
   [[nodiscard]] std::uint64_t get_deletion_count() const { return deletion_count_; }
 
-  // Of all nodes and channels.
+  // Of all nodes and channels, and the playback keys.
   [[nodiscard]] std::uint64_t get_highest_version() const { return highest_version_; }
   // See ReportResponse.checksum.
   [[nodiscard]] std::uint64_t get_checksum() const { return checksum_; }
@@ -111,6 +119,8 @@ class Directory {
   struct Keys {
     std::set<NodeId> node_ids;
     std::set<std::string> channel_names;
+    std::set<std::uint64_t> page_ids;
+    bool has_playback_keys = false;
   };
   // The same for the saved copy. The first call starts the tracking, and returns nothing.
   [[nodiscard]] std::optional<Keys> take_unsaved_keys() {
@@ -133,6 +143,8 @@ class Directory {
   CabinetMap cabinets_;
   std::uint64_t node_change_count_ = 0;
   std::uint64_t channel_change_count_ = 0;
+  std::unique_ptr<PolicyStore> policy_store_;
+  std::uint64_t policy_change_count_ = 0;
   std::uint64_t deletion_count_ = 0;
   std::uint64_t highest_version_ = 0;
   std::uint64_t checksum_ = 0;

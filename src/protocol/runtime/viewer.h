@@ -13,6 +13,10 @@
 
 namespace vmesh {
 
+namespace delivery {
+class AccessPolicy;
+}
+
 inline constexpr std::string_view kNoPartsParameter = "parts=0";
 inline constexpr std::string_view kRewindParameter = "rewind=1";
 inline constexpr std::string_view kRelativeParameter = "relative=1";
@@ -26,6 +30,12 @@ struct RewindQuery {
   bool is_delta = false;        // _HLS_skip.
   // The last merge before the join. No viewer has seen under this URL what that merge lacks.
   std::uint64_t merge_number = 0;
+};
+
+// See pb::PolicyVersion.
+struct PolicyVersion {
+  std::uint64_t channel = 0;
+  std::uint64_t keys = 0;
 };
 
 // Each request gets exactly one ViewerResponse, within 7 s.
@@ -46,6 +56,8 @@ struct ViewerRequest {
   bool omits_parts = false;             // kJoin, kPlaylist: the query has kNoPartsParameter.
   std::optional<RewindQuery> rewind;    // kJoin, kPlaylist: the query has kRewindParameter.
   bool is_relative = false;             // kJoin, kPlaylist: the query has kRelativeParameter.
+  // The server has accepted the viewer's token or session. See delivery/access/access_gate.h.
+  bool is_authorized = false;
   bool is_playing = false;  // kPlaylist: every viewer that waits has already requested a segment.
 };
 
@@ -75,6 +87,9 @@ struct ViewerResponse {
   int retry_after_s = 0;       // 503 only.
   Sequence next_sequence = 0;  // Media playlists only: one more than the last listed segment.
   std::shared_ptr<const std::string> gzip_body;  // If set, `body` in gzip format.
+  PolicyVersion required_policy;                 // That of the newest media in the response.
+  // Unless it is null, only a viewer that it admits may get this response.
+  std::shared_ptr<const delivery::AccessPolicy> policy;
 };
 
 }  // namespace vmesh
