@@ -133,6 +133,7 @@ void NodeHost::execute_log_effects(std::vector<Effect> effects) {
                  [](AdminResponse&) {},
                  [](ViewerResponse&) {},
                  [](PassphraseResponse&) {},
+                 [](MeasureEncoderCpu&) {},
                  [&](AppendWal& effect) { disk_.submit_wal_operation(std::move(effect)); },
                  [&](RotateWal& effect) { disk_.submit_wal_operation(effect); },
                  [&](TrimWal& effect) { disk_.submit_wal_operation(effect); },

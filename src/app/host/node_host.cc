@@ -237,6 +237,7 @@ void NodeHost::execute_effect(Effect effect) {
           [this](StartEncoder& start) { encoder_pool_.execute(std::move(start)); },
           [this](RunEncoder& job) { encoder_pool_.execute(std::move(job)); },
           [this](StopEncoder& stop) { encoder_pool_.execute(stop); },
+          [](MeasureEncoderCpu&) {},
           [this](SendIngest& send) { ingest_.get_server(send.connection_id).execute(send); },
           [this](CloseIngest& close) { ingest_.get_server(close.connection_id).execute(close); },
           [this](PauseIngest& pause) { ingest_.get_server(pause.connection_id).execute(pause); },

@@ -20,6 +20,7 @@ struct EncoderParameters {
   pb::Codec codec = pb::CODEC_SYNTHETIC;
   std::uint32_t width = 0;  // H.264 only.
   std::uint32_t height = 0;
+  int priority_rank = 1;  // Of the channel. See get_priority_rank.
 };
 
 struct InputFrame {

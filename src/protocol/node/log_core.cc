@@ -186,6 +186,7 @@ class LogCore::Services {
             [&](SegmentLoaded& loaded) { replicas_.handle_segment_loaded(loaded); },
             [&](DirectorySaved& saved) { agent_.handle_directory_saved(saved); },
             [&](EncoderFinished& result) { transcoders_.handle_encoder_result(std::move(result)); },
+            [](EncoderCpuMeasured&) {},
             [&](IngestMessage& message) { ingest_.handle_client_message(std::move(message)); },
             [&](IngestClosed& closed) { ingest_.handle_disconnect(closed.connection_id); },
             [&](PassphraseRequest& request) { ingest_.handle_passphrase_request(request); },

@@ -119,6 +119,7 @@ struct RunEncoder {
 struct StopEncoder {  // Discards the queued jobs.
   EncoderId encoder_id = 0;
 };
+struct MeasureEncoderCpu {};  // EncoderCpuMeasured answers it, unless encoders need no CPU.
 
 // Sends one native ingest message. The host adds the length prefix.
 struct SendIngest {
@@ -165,7 +166,7 @@ struct Event {
 
 using Effect = std::variant<SendMessage, UpdatePeer, AppendWal, RotateWal, TrimWal, SaveEvidence,
                             StoreSegment, LoadSegment, DeleteSegment, SaveDirectory, StartEncoder,
-                            RunEncoder, StopEncoder, SendIngest, CloseIngest, PauseIngest,
-                            PassphraseResponse, ViewerResponse, AdminResponse, Event>;
+                            RunEncoder, StopEncoder, MeasureEncoderCpu, SendIngest, CloseIngest,
+                            PauseIngest, PassphraseResponse, ViewerResponse, AdminResponse, Event>;
 
 }  // namespace vmesh

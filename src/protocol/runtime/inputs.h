@@ -63,6 +63,9 @@ struct EncoderFinished {
   std::string error;    // Non-empty if the job after those failed. No further job runs.
   Duration run_time{};  // Of those jobs, from start to end, including any wait for a CPU.
 };
+struct EncoderCpuMeasured {
+  double cores = 0;  // What one more encoder thread gets at the moment. At most 1.
+};
 
 // One complete native ingest message, without its length prefix. The first opens the connection.
 struct IngestMessage {
@@ -115,9 +118,10 @@ struct ResourceSample {
 // Asks the node to hand over its work. The host exits once LogCore::can_exit.
 struct StopRequest {};
 
-using Input = std::variant<Tick, PeerMessage, PeerHandshakeStarted, WalSynced, WalFailed,
-                           SegmentStored, SegmentLoaded, DirectorySaved, EncoderFinished,
-                           IngestMessage, IngestClosed, PassphraseRequest, CallerRefused,
-                           ViewerRequest, ChannelStatusRequest, ResourceSample, StopRequest>;
+using Input =
+    std::variant<Tick, PeerMessage, PeerHandshakeStarted, WalSynced, WalFailed, SegmentStored,
+                 SegmentLoaded, DirectorySaved, EncoderFinished, EncoderCpuMeasured, IngestMessage,
+                 IngestClosed, PassphraseRequest, CallerRefused, ViewerRequest,
+                 ChannelStatusRequest, ResourceSample, StopRequest>;
 
 }  // namespace vmesh
