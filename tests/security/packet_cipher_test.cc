@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 #include <string>
+#include <thread>
 
 #include "security/dtls_session.h"
 #include "support/test_authority.h"
@@ -72,20 +73,35 @@ TEST(PacketCipherTest, NeverRepeatsAKeyStream) {
   }
 }
 
+// Returns the ciphers of the client and the server.
+auto run_handshake(const MutualTlsContext& credentials) {
+  DtlsSession client(credentials, DtlsSession::Side::kClient, 1200);
+  DtlsSession server(credentials, DtlsSession::Side::kServer, 1200);
+  client.continue_handshake({});
+  for (int flight = 0; flight < 2; ++flight) {
+    for (const std::string& records : client.take_datagrams()) server.continue_handshake(records);
+    for (const std::string& records : server.take_datagrams()) client.continue_handshake(records);
+  }
+  return std::pair(client.take_cipher(), server.take_cipher());
+}
+
+// The handshake threads of a node's two cores share its credentials. For ThreadSanitizer.
+TEST(PacketCipherTest, TwoThreadsRunTheFirstHandshakesOfSharedCredentials) {
+  for (int trial = 0; trial < 30; ++trial) {
+    const auto credentials = test::get_test_authority().issue_credentials(Role::kNode, "a");
+    const auto expect_handshake = [&] {
+      const auto [client, server] = run_handshake(*credentials);
+      EXPECT_TRUE(client && server);
+    };
+    const std::jthread other_thread(expect_handshake);
+    expect_handshake();
+  }
+}
+
 TEST(PacketCipherTest, EachHandshakeYieldsItsOwnKeysForEachDirection) {
   const auto credentials = test::get_test_authority().issue_credentials(Role::kNode, "a");
-  const auto run_handshake = [&] {
-    DtlsSession client(*credentials, DtlsSession::Side::kClient, 1200);
-    DtlsSession server(*credentials, DtlsSession::Side::kServer, 1200);
-    client.continue_handshake({});
-    for (int flight = 0; flight < 2; ++flight) {
-      for (const std::string& records : client.take_datagrams()) server.continue_handshake(records);
-      for (const std::string& records : server.take_datagrams()) client.continue_handshake(records);
-    }
-    return std::pair(client.take_cipher(), server.take_cipher());
-  };
-  const auto [client, server] = run_handshake();
-  const auto [other_client, other_server] = run_handshake();
+  const auto [client, server] = run_handshake(*credentials);
+  const auto [other_client, other_server] = run_handshake(*credentials);
   ASSERT_TRUE(client && server && other_server);
   const std::string packet = seal_packet(*client, "request");
   EXPECT_FALSE(open_packet(*client, packet));

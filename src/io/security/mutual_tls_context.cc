@@ -7,7 +7,6 @@
 
 #include "core/channel.h"
 #include "core/error.h"
-#include "security/aes_gcm_provider.h"
 #include "security/certificates.h"
 #include "security/dtls_session.h"
 
@@ -72,7 +71,8 @@ MutualTlsContext::MutualTlsContext(const fs::path& credentials_directory, TrustD
   DtlsSession::configure_context(datagram_context_.get());
   load_files(context_.get());
   load_files(datagram_context_.get());
-  verify_certificate();
+  verify_certificate(context_.get(), get_accelerated_library());
+  verify_certificate(datagram_context_.get(), {});
   const auto identity = read_identity(SSL_CTX_get0_certificate(context_.get()));
   if (!identity) {
     throw Error("bad_credentials", "the subject in {} lacks a role (OU) or an id (CN)",
@@ -110,12 +110,13 @@ void MutualTlsContext::load_files(SSL_CTX* context) const {
   }
 }
 
-void MutualTlsContext::verify_certificate() {
-  const CryptoLibrary library = get_accelerated_library();
+// OpenSSL decodes a certificate's extensions at its first use, and publishes them with an atomic
+// flag that ThreadSanitizer cannot see. This is that first use, before threads share `context`.
+void MutualTlsContext::verify_certificate(SSL_CTX* context, const CryptoLibrary& library) {
   const OpenSslPointer<X509_STORE_CTX> verifier(
       X509_STORE_CTX_new_ex(library.context, library.properties));
-  if (!verifier || X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context_.get()),
-                                       SSL_CTX_get0_certificate(context_.get()), nullptr) != 1) {
+  if (!verifier || X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context),
+                                       SSL_CTX_get0_certificate(context), nullptr) != 1) {
     throw std::bad_alloc();
   }
   X509_STORE_CTX_set_verify_cb(verifier.get(), ignore_start_of_validity);

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <optional>
 
+#include "security/aes_gcm_provider.h"
 #include "security/cluster_credentials.h"
 #include "security/openssl.h"
 
@@ -39,7 +40,7 @@ class MutualTlsContext {
 
  private:
   void load_files(SSL_CTX* context) const;
-  void verify_certificate();
+  void verify_certificate(SSL_CTX* context, const CryptoLibrary& library);
 
   std::filesystem::path directory_;
   TrustDomain domain_;
