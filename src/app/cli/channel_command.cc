@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "client/ladder.h"
+#include "control/setting_names.h"
 #include "core/host.h"
 #include "dashboard/model.h"
 
@@ -24,6 +25,7 @@ struct ChannelOptions : ClusterOptions {
   bool low_latency = false;
   std::string idempotency_key;
   std::optional<Duration> retention;
+  Json settings = Json::object();  // Those that the command line names.
 };
 
 void print_urls(const ChannelOptions& options, const Json& credentials) {
@@ -54,13 +56,14 @@ void print_urls(const ChannelOptions& options, const Json& credentials) {
 void run_create(const ChannelOptions& options) {
   const Json ladder = options.ladder ? client::parse_ladder(*options.ladder) : Json();
   const Json retention_s = options.retention ? Json(to_seconds(*options.retention)) : Json();
-  const Json result = options.create_client().create_channel({{"channel", options.name},
-                                                              {"ladder", ladder},
-                                                              {"codec", options.codec},
-                                                              {"retention_s", retention_s},
-                                                              {"low_latency", options.low_latency},
-                                                              {"divergent", options.divergent}},
-                                                             options.idempotency_key);
+  Json request = {{"channel", options.name},
+                  {"ladder", ladder},
+                  {"codec", options.codec},
+                  {"retention_s", retention_s},
+                  {"low_latency", options.low_latency},
+                  {"divergent", options.divergent}};
+  request.update(options.settings);
+  const Json result = options.create_client().create_channel(request, options.idempotency_key);
   if (options.prints_json) return print_json(result);
   fmt::print("Created channel {}. Its stream key is shown only once: {}\n", options.name,
              format_value(result.at("stream_key")));
@@ -208,6 +211,24 @@ void run_recover(const ChannelOptions& options) {
   fmt::print("Channel {} continues with new playlists and the same stream key.\n", options.name);
 }
 
+void add_setting_options(CLI::App& command, Json& settings) {
+  const auto add_choice = [&](const char* key, const auto& names, const char* description) {
+    command
+        .add_option_function<std::string>(
+            fmt::format("--{}", key),
+            [&settings, key](const std::string& value) { settings[key] = value; }, description)
+        ->check(CLI::IsMember(std::vector<std::string>(names.begin(), names.end())));
+  };
+  add_choice("priority", control::kPriorityNames, "A lower one is shed first (default: normal)");
+  add_choice("transcoding", control::kTranscodingNames,
+             "on_demand transcodes only while the channel has viewers (default: always)");
+  add_choice("playback", control::kPlaybackNames, "signed needs a token to join (default: public)");
+  command.add_option_function<std::int64_t>(
+      "--transcode-min-viewers",
+      [&settings](std::int64_t count) { settings["transcode_min_viewers"] = count; },
+      "The audience from which on_demand transcodes (default: 1)");
+}
+
 }  // namespace
 
 void add_channel_command(CLI::App& app) {
@@ -235,6 +256,7 @@ void add_channel_command(CLI::App& app) {
                    "Also list each segment's parts as they are saved (low-latency HLS)");
   create->add_flag("--divergent", options->divergent,
                    "Make each owner of a rendition produce different valid bytes");
+  add_setting_options(*create, options->settings);
   add_action("show", "Print a channel's owners and live edge; --address may name a node", run_show);
   add_action("list", "List the channels", run_list);
   add_action("end", "End the broadcast: disconnect its publishers, and end its playlists", run_end);

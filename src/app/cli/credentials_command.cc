@@ -43,10 +43,12 @@ void add_issue_command(CLI::App& parent) {
     int day_count = static_cast<int>(request.validity.count());
   };
   const auto options = std::make_shared<Options>();
-  CLI::App& command =
-      *parent.add_subcommand("issue", "Issue the credentials of a process or an administrator");
-  command.add_option("role", options->role, "What the holder may do")
-      ->check(CLI::IsMember({"node", "controller", "etcd", "admin"}))
+  CLI::App& command = *parent.add_subcommand(
+      "issue", "Issue the credentials of a process, an administrator or a backend");
+  command
+      .add_option("role", options->role,
+                  "What the holder may do. A backend manages only channels and playback")
+      ->check(CLI::IsMember({"node", "controller", "etcd", "admin", "backend"}))
       ->required();
   command.add_option("id", options->request.identity.id, "The process's id, or a person's name")
       ->required();
@@ -96,7 +98,8 @@ void check_revocable_process(const std::vector<cluster::Process>& processes,
   }
   if (process == processes.end()) {
     throw Error("unknown_process",
-                "the cluster has no process with id={}; for an administrator or a removed process, "
+                "the cluster has no process with id={}; for an administrator, a backend or a "
+                "removed process, "
                 "add --unregistered",
                 id);
   }
@@ -127,7 +130,7 @@ void add_revoke_command(CLI::App& parent) {
   const auto options = std::make_shared<RevokeOptions>();
   CLI::App& command =
       *parent.add_subcommand("revoke", "Permanently refuse every certificate with an id");
-  command.add_option("id", options->id, "The id of a node, controller or administrator")
+  command.add_option("id", options->id, "The id of a node, controller, administrator or backend")
       ->required();
   command.add_flag("--unregistered", options->is_unregistered,
                    "Accept an id that is no process of the cluster, such as an administrator's");

@@ -14,6 +14,7 @@
 namespace vmesh::control {
 namespace {
 
+using net::Access;
 using Kind = ControlRequest::Kind;
 
 constexpr std::size_t kMaxAdminConnectionCount = 2048;
@@ -83,12 +84,12 @@ void ControllerServer::add_routes() {
         transport_.set_faults(faults);
         etcd_.set_faults(faults);
       });
-  add_control_route("POST", "/v1/channels", Kind::kCreateChannel);
-  add_control_route("GET", "/v1/channels", Kind::kListChannels);
-  add_control_route("DELETE", "/v1/channels/*", Kind::kDeleteChannel);
+  add_control_route("POST", "/v1/channels", Kind::kCreateChannel, Access::kBackend);
+  add_control_route("GET", "/v1/channels", Kind::kListChannels, Access::kBackend);
+  add_control_route("DELETE", "/v1/channels/*", Kind::kDeleteChannel, Access::kBackend);
   add_control_route("POST", "/v1/channels/*/recover", Kind::kRecoverChannel);
-  add_control_route("POST", "/v1/channels/*/end", Kind::kEndBroadcast);
-  add_control_route("POST", "/v1/channels/*/rotate-key", Kind::kRotateKey);
+  add_control_route("POST", "/v1/channels/*/end", Kind::kEndBroadcast, Access::kBackend);
+  add_control_route("POST", "/v1/channels/*/rotate-key", Kind::kRotateKey, Access::kBackend);
   add_control_route("GET", "/v1/cluster", Kind::kGetCluster);
   add_control_route("GET", "/v1/primaries", Kind::kListPrimaries);
   add_control_route("POST", "/v1/lifecycle", Kind::kSetLifecycle);
@@ -98,7 +99,8 @@ void ControllerServer::add_routes() {
   add_control_route("POST", "/v1/finalize-upgrade", Kind::kFinalizeUpgrade);
 }
 
-void ControllerServer::add_control_route(std::string method, std::string path, Kind kind) {
+void ControllerServer::add_control_route(std::string method, std::string path, Kind kind,
+                                         Access access) {
   admin_server_.add_route(
       std::move(method), std::move(path),
       [this, kind](const net::AdminRequest& request, const net::AdminResponder& respond) {
@@ -119,7 +121,8 @@ void ControllerServer::add_control_route(std::string method, std::string path, K
         };
         handle_input(ControlRequest{last_request_id_, kind, request.parameter, request.body,
                                     std::move(stream_key), read_unix_time_ms(), request.query});
-      });
+      },
+      access);
 }
 
 void ControllerServer::add_metrics() {
@@ -202,7 +205,9 @@ void ControllerServer::execute_effect(ControllerEffect& effect) {
                        write, [this](StoreWriteResult result) { handle_input(std::move(result)); });
                  },
                  [&](AdminResponse& response) {
-                   responders_.at(response.request_id)({response.status, std::move(response.json)});
+                   responders_.at(response.request_id)({.status = response.status,
+                                                        .body = std::move(response.json),
+                                                        .etag = std::move(response.etag)});
                    responders_.erase(response.request_id);
                  },
                  [&](Event& event) { process_.report_event(event); },

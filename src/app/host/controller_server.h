@@ -27,7 +27,8 @@ class ControllerServer {
 
  private:
   void add_routes();
-  void add_control_route(std::string method, std::string path, ControlRequest::Kind kind);
+  void add_control_route(std::string method, std::string path, ControlRequest::Kind kind,
+                         net::Access access = net::Access::kAdmin);
   void add_metrics();
   void handle_input(ControllerInput input);
   void execute_effect(ControllerEffect& effect);

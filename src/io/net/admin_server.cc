@@ -34,7 +34,7 @@ struct Route {
   std::string method;
   std::string path;
   AdminHandler handler;
-  bool is_public = false;
+  Access access = Access::kAdmin;
 };
 
 // Returns the segment that "*" matches, which is empty if `pattern` has none.
@@ -84,6 +84,7 @@ class Session : public std::enable_shared_from_this<Session> {
     response_.result(static_cast<unsigned>(reply.status));
     response_.set(beast_http::field::content_type, reply.content_type);
     response_.set("X-Content-Type-Options", "nosniff");
+    if (!reply.etag.empty()) response_.set(beast_http::field::etag, reply.etag);
     response_.keep_alive(keep_alive_);
     if (reply.status != 204) response_.content_length(reply.body.size());
     if (reply.status != 204 && !is_head_) response_.body() = std::move(reply.body);
@@ -155,17 +156,22 @@ class Session : public std::enable_shared_from_this<Session> {
   }
 
   // Runs for each request, so a revocation also applies to open connections.
-  [[nodiscard]] std::optional<AdminReply> find_refusal() const {
+  [[nodiscard]] std::optional<AdminReply> find_refusal(Access access) const {
+    if (access == Access::kPublic) return std::nullopt;
+    const bool accepts_backend = access == Access::kBackend;
     const security::Identity* identity = stream_.find_peer_identity();
     if (identity == nullptr) {
       return create_error_reply(
           401, "unauthenticated",
-          "this path requires HTTPS with the client certificate of an administrator");
+          fmt::format("this path requires HTTPS with the client certificate of an administrator{}",
+                      accepts_backend ? " or a backend" : ""));
     }
-    if (identity->role != security::Role::kAdmin) {
+    if (identity->role != security::Role::kAdmin &&
+        !(accepts_backend && identity->role == security::Role::kBackend)) {
       return create_error_reply(
           403, "forbidden",
-          fmt::format("the certificate has {}, expected role=admin", format_identity(*identity)));
+          fmt::format("the certificate has {}, expected role=admin{}", format_identity(*identity),
+                      accepts_backend ? " or role=backend" : ""));
     }
     if (options_.revocations != nullptr && options_.revocations->contains(identity->id)) {
       return create_error_reply(403, "revoked", fmt::format("id={} is revoked", identity->id));
@@ -195,6 +201,7 @@ class Session : public std::enable_shared_from_this<Session> {
         .path = std::string(target.substr(0, separator)),
         .query = std::string(separator == std::string::npos ? "" : target.substr(separator + 1)),
         .authorization = std::string(message[beast_http::field::authorization]),
+        .if_match = std::string(message[beast_http::field::if_match]),
         .body = std::move(message.body()),
     });
   }
@@ -205,7 +212,7 @@ class Session : public std::enable_shared_from_this<Session> {
       const auto parameter = match_path(route.path, request.path);
       if (!parameter) continue;
       if (route.method == request.method) {
-        if (auto refusal = route.is_public ? std::nullopt : find_refusal()) {
+        if (auto refusal = find_refusal(route.access)) {
           return send_reply(std::move(*refusal));
         }
         request.parameter = *parameter;
@@ -345,12 +352,13 @@ AdminServer::AdminServer(asio::io_context& io_context, const AdminServerOptions&
 
 AdminServer::~AdminServer() { implementation_->close_sessions(); }
 
-void AdminServer::add_route(std::string method, std::string path, AdminHandler handler) {
-  implementation_->add_route({std::move(method), std::move(path), std::move(handler)});
+void AdminServer::add_route(std::string method, std::string path, AdminHandler handler,
+                            Access access) {
+  implementation_->add_route({std::move(method), std::move(path), std::move(handler), access});
 }
 
 void AdminServer::add_public_route(std::string method, std::string path, AdminHandler handler) {
-  implementation_->add_route({std::move(method), std::move(path), std::move(handler), true});
+  add_route(std::move(method), std::move(path), std::move(handler), Access::kPublic);
 }
 
 std::uint16_t AdminServer::get_port() const { return implementation_->get_port(); }

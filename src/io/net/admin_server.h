@@ -20,6 +20,7 @@ struct AdminRequest {
   std::string query;          // Without "?".
   std::string parameter;      // The path segment that "*" in the route matched.
   std::string authorization;  // The value of the Authorization header.
+  std::string if_match;       // The value of the If-Match header.
   std::string body;
 };
 
@@ -27,6 +28,14 @@ struct AdminReply {
   int status = 200;
   std::string body;
   std::string content_type = "application/json";
+  std::string etag{};  // With its quotes. Empty to send none.
+};
+
+// Whose certificate a route accepts.
+enum class Access : std::uint8_t {
+  kAdmin,
+  kBackend,  // A backend's or an administrator's.
+  kPublic,   // It needs none.
 };
 
 // Returns a reply with the body {"code", "message"}.
@@ -67,9 +76,10 @@ class AdminServer {
 
   // `path` may contain one "*", which matches one non-empty segment: "/v1/channels/*/recover".
   // A GET route also answers HEAD. Other requests get 404 or 405.
-  // The route requires an administrator's certificate: it answers 401 without TLS, and 403 to
+  // The route requires a certificate with `access`: it answers 401 without TLS, and 403 to
   // another role or a revoked id.
-  void add_route(std::string method, std::string path, AdminHandler handler);
+  void add_route(std::string method, std::string path, AdminHandler handler,
+                 Access access = Access::kAdmin);
   // The route answers everyone, so it must change nothing and reveal nothing confidential.
   void add_public_route(std::string method, std::string path, AdminHandler handler);
 

@@ -1,17 +1,12 @@
 #pragma once
 
-#include <cstdint>
 #include <list>
 #include <optional>
-#include <set>
 #include <string>
 
-#include "control/backup.h"
-#include "control/change_sync.h"
-#include "control/cluster_state.h"
-#include "control/key_request.h"
-#include "control/lifecycle.h"
-#include "control/store_verifier.h"
+#include "control/channel_editor.h"
+#include "control/channel_recovery.h"
+#include "control/cluster_editor.h"
 
 namespace vmesh::control {
 
@@ -37,76 +32,27 @@ class AdminService {
   [[nodiscard]] std::size_t get_operation_count() const { return operations_.size(); }
 
  private:
-  struct Reply {
-    int status = 0;
-    std::string json;
-  };
-  struct Operation {
-    ControlRequest request;  // request_id is 0 if no client waits.
-    std::uint64_t barrier = 0;
-    MonotonicTime start_time;
-    // The channel to initialize or delete, identified by its first key hash and generation.
-    std::optional<pb::ChannelRecord> target;
-    bool has_heard_majority = false;
-    bool was_stored = false;  // The mirror has shown `target`.
-    MonotonicTime placement_time;
-    std::optional<MonotonicTime> rotation_time;  // When the mirror first showed the new key.
-    std::optional<MonotonicTime> query_time;     // Of the first query to the replicas.
-    std::uint64_t sealed_number = 0;  // Of the membership whose merge the request waits for.
-    std::set<NodeId> avoided_nodes;
-    Throttle push_throttle;
-    ChannelId placement_id = 0;   // Of the placement whose replicas the request waits for.
-    std::set<NodeId> active_ids;  // Those of them that have announced their activation.
-    int slot_change_count = 0;
-    int spread_count = 0;
-    int correction_count = 0;
-    LifecycleChange lifecycle_change;
-    KeyRequest key;
-    PageRequest page;
-    std::optional<Restoration> restoration;
-    std::optional<ChangeSync> sync;  // Set once the store has the change.
-    Reply synced_reply;              // Sent when `sync` completes.
-  };
-
   // Returns the records that a successful `operation` has changed, and that nodes must sync.
   [[nodiscard]] std::optional<pb::DirectoryEntries> find_changed_entries(
-      const Operation& operation) const;
-
-  // Starts the writes of the last accepted lifecycle request. Returns true if none is left.
-  bool finish_lifecycle_change();
+      const AdminOperation& operation) const;
 
   // Runs the operation's next step, and removes it once it is answered. Returns the next one.
-  std::list<Operation>::iterator run_step(std::list<Operation>::iterator operation);
+  std::list<AdminOperation>::iterator run_step(std::list<AdminOperation>::iterator operation);
   // True if the first write of a creation need not wait for the barrier. Its conditions fail if the
   // mirror is outdated.
-  [[nodiscard]] bool can_place_early(const Operation& operation) const;
+  [[nodiscard]] bool can_place_early(const AdminOperation& operation) const;
   // Each returns nothing while the operation is unfinished.
-  std::optional<Reply> advance_until_synced(Operation& operation);
-  std::optional<Reply> advance_acceptance(const Operation& operation);
-  std::optional<Reply> advance_operation(Operation& operation);
-  std::optional<Reply> advance_creation(Operation& operation, const pb::ChannelRecord* stored);
-  std::optional<Reply> advance_recovery(Operation& operation, const pb::ChannelRecord* stored);
-  [[nodiscard]] static Reply create_recovery_reply(const pb::ChannelConfig& config);
-  [[nodiscard]] static Reply create_no_node_reply();
-  // Once the replicas' answers show that `stored` cannot continue, seals its membership if two
-  // disks are intact, and otherwise sets operation.target.
-  std::optional<Reply> plan_recovery(Operation& operation, const pb::ChannelRecord& stored);
-  void query_replicas(Operation& operation, const pb::ChannelConfig& config);
-  // Replies once the last segments and the end of the playlists are committed.
-  std::optional<Reply> advance_end(Operation& operation, const pb::ChannelRecord* stored);
-  std::optional<Reply> advance_deletion(Operation& operation, const pb::ChannelRecord* stored);
-  std::optional<Reply> advance_rotation(Operation& operation, const pb::ChannelRecord* stored);
-  std::optional<Reply> advance_lifecycle_change(const Operation& operation);
-  std::optional<Reply> advance_upgrade();
-  std::optional<Reply> advance_restoration(Restoration& restoration);
-  std::optional<Reply> await_replicas(Operation& operation, const pb::ChannelRecord& stored);
-  std::optional<Reply> write_placement(Operation& operation, pb::ChannelRecord record);
+  std::optional<AdminReply> advance_until_synced(AdminOperation& operation);
+  std::optional<AdminReply> advance_operation(AdminOperation& operation);
 
   ControllerContext& context_;
   ClusterState& state_;
   StoreVerifier& verifier_;
-  std::list<Operation> operations_;
-  Revision finished_lifecycle_revision_ = 0;
+  ChannelCreator creator_{context_, state_};
+  ChannelRecovery recovery_{context_, state_, creator_};
+  ChannelEditor editor_{context_, state_};
+  ClusterEditor cluster_{context_, state_, verifier_};
+  std::list<AdminOperation> operations_;
 };
 
 }  // namespace vmesh::control

@@ -1,14 +1,18 @@
 #include "control/channel_request.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cstdint>
 #include <initializer_list>
 #include <nlohmann/json.hpp>
 #include <regex>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "control/setting_names.h"
 #include "core/channel.h"
 #include "core/error.h"
 #include "core/rendition_cost.h"
@@ -26,6 +30,7 @@ constexpr std::uint64_t kMaxCpuUsPerFrame = 1'000'000;
 constexpr double kMaxRetentionSeconds = 7 * 24 * 3600;
 // A node's default `retention` may exceed that. Sums of times stay far from an overflow.
 constexpr std::uint64_t kMaxStoredRetentionMs = Duration::max() / 4 / 1ms;
+constexpr std::uint32_t kMaxMinViewerCount = 1'000'000'000;
 constexpr std::size_t kMaxQuotedLength = 80;
 constexpr std::string_view kDefaultLadder = R"([
     {"name": "720p", "bitrate_bps": 3000000, "cpu_us_per_frame": 16000},
@@ -174,6 +179,49 @@ bool parse_flag(const Json& request, const char* name) {
   return value.is_boolean() && value.get<bool>();
 }
 
+// Returns the index in `names` of the field `key`, or 0 for null.
+template <typename Enum>
+Enum parse_choice(const Json& request, const char* key, std::span<const std::string_view> names) {
+  const Json& value = get_field(request, key);
+  if (value.is_null()) return Enum{};
+  const auto name = std::ranges::find(names, value.is_string() ? value.get<std::string>() : "");
+  if (name != names.end()) return static_cast<Enum>(name - names.begin());
+  throw Error("bad_request", "{}={}, expected one of {}", key, format_value(value), names);
+}
+
+// Returns 0, which selects the default, for null.
+std::uint32_t parse_min_viewers(const Json& value) {
+  if (value.is_null()) return 0;
+  if (!value.is_number_unsigned() || value < 1 || value > kMaxMinViewerCount) {
+    throw Error("bad_request", "transcode_min_viewers={}, expected an integer from 1 to {}",
+                format_value(value), kMaxMinViewerCount);
+  }
+  return value.get<std::uint32_t>();
+}
+
+// Sets what an update may change. A field that is missing or null selects its default.
+void parse_settings(const Json& request, pb::ChannelConfig& config) {
+  config.set_priority(parse_choice<pb::Priority>(request, "priority", kPriorityNames));
+  config.set_transcoding(parse_choice<pb::Transcoding>(request, "transcoding", kTranscodingNames));
+  config.set_transcode_min_viewers(parse_min_viewers(get_field(request, "transcode_min_viewers")));
+  config.set_playback(parse_choice<pb::Playback>(request, "playback", kPlaybackNames));
+  config.set_suspended(parse_flag(request, "suspended"));
+  if (parse_flag(request, "record")) {
+    throw Error("unsupported", "record=true, expected false: this release has no recorder");
+  }
+  config.set_low_latency(parse_flag(request, "low_latency"));
+  const bool is_h264 = config.codec() == pb::CODEC_H264;
+  config.add_renditions()->set_name(std::string(kSourceRenditionName));
+  const Json& ladder = get_field(request, "ladder");
+  const bool uses_default = ladder.is_null() || (ladder.is_array() && ladder.empty());
+  const std::string_view default_ladder = is_h264 ? kDefaultH264Ladder : kDefaultLadder;
+  for (const pb::RenditionConfig& rendition :
+       uses_default ? parse_ladder(Json::parse(default_ladder), config.codec())
+                    : parse_ladder(ladder, config.codec())) {
+    *config.add_renditions() = rendition;
+  }
+}
+
 }  // namespace
 
 bool has_valid_settings(const pb::ChannelConfig& config) {
@@ -192,8 +240,9 @@ bool has_valid_settings(const pb::ChannelConfig& config) {
   const auto is_valid_retention = [](const auto& message) {
     return message.retention_ms() <= kMaxStoredRetentionMs;
   };
-  return pb::Codec_IsValid(config.codec()) && is_valid_retention(config) &&
-         std::ranges::all_of(config.archives(), is_valid_retention) &&
+  return pb::Codec_IsValid(config.codec()) && pb::Priority_IsValid(config.priority()) &&
+         pb::Transcoding_IsValid(config.transcoding()) && pb::Playback_IsValid(config.playback()) &&
+         is_valid_retention(config) && std::ranges::all_of(config.archives(), is_valid_retention) &&
          std::ranges::all_of(config.renditions(), is_valid_rendition) &&
          names.size() <= kMaxLadderSize + 1;
 }
@@ -203,8 +252,10 @@ void check_rotation_request(std::string_view body) {
 }
 
 pb::ChannelConfig parse_channel_request(std::string_view body) {
-  const Json request = parse_body(body, {"channel", "ladder", "divergent", "low_latency", "codec",
-                                         "retention_s", "idempotency_key"});
+  const Json request =
+      parse_body(body, {"channel", "ladder", "divergent", "low_latency", "codec", "retention_s",
+                        "idempotency_key", "priority", "transcoding", "transcode_min_viewers",
+                        "playback", "suspended", "record"});
 
   const Json& name = get_field(request, "channel");
   if (!name.is_string()) {
@@ -215,19 +266,9 @@ pb::ChannelConfig parse_channel_request(std::string_view body) {
   pb::ChannelConfig config;
   config.set_name(name.get<std::string>());
   config.set_divergent(parse_flag(request, "divergent"));
-  config.set_low_latency(parse_flag(request, "low_latency"));
   config.set_codec(parse_codec(get_field(request, "codec")));
   config.set_retention_ms(parse_retention_ms(get_field(request, "retention_s")));
-  const bool is_h264 = config.codec() == pb::CODEC_H264;
-  config.add_renditions()->set_name(std::string(kSourceRenditionName));
-  const Json& ladder = get_field(request, "ladder");
-  const bool uses_default = ladder.is_null() || (ladder.is_array() && ladder.empty());
-  const std::string_view default_ladder = is_h264 ? kDefaultH264Ladder : kDefaultLadder;
-  for (const pb::RenditionConfig& rendition :
-       uses_default ? parse_ladder(Json::parse(default_ladder), config.codec())
-                    : parse_ladder(ladder, config.codec())) {
-    *config.add_renditions() = rendition;
-  }
+  parse_settings(request, config);
   return config;
 }
 

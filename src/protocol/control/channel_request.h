@@ -6,14 +6,14 @@
 
 namespace vmesh::control {
 
-// Parses the body of POST /v1/channels into the name, `divergent` and the renditions: the source,
+// Parses the body of POST /v1/channels into the name, the settings and the renditions: the source,
 // then the ladder in descending order of bitrate. A missing or empty ladder selects the default.
-// Throws Error with the code bad_request, bad_name or bad_ladder.
+// Throws Error with the code bad_request, bad_name, bad_ladder or unsupported.
 [[nodiscard]] pb::ChannelConfig parse_channel_request(std::string_view body);
 // Throws Error("bad_request") unless `body` is valid for POST /v1/channels/NAME/rotate-key.
 void check_rotation_request(std::string_view body);
 
-// True if the renditions, codec and retention of `config` are within the limits of a request.
+// True if the settings of `config` are within the limits of a request.
 [[nodiscard]] bool has_valid_settings(const pb::ChannelConfig& config);
 
 }  // namespace vmesh::control

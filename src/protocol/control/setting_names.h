@@ -1,0 +1,14 @@
+#pragma once
+
+// The values of a channel's settings in the admin API, by the numbers of their enums.
+
+#include <array>
+#include <string_view>
+
+namespace vmesh::control {
+
+inline constexpr std::array<std::string_view, 3> kPriorityNames = {"normal", "high", "low"};
+inline constexpr std::array<std::string_view, 2> kTranscodingNames = {"always", "on_demand"};
+inline constexpr std::array<std::string_view, 2> kPlaybackNames = {"public", "signed"};
+
+}  // namespace vmesh::control
