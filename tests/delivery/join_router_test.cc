@@ -358,7 +358,7 @@ TEST_F(JoinRouterTest, AdmitsViewersOnBusyServerThreadsUntilTheyCannotStepDown) 
 }
 
 TEST_F(JoinRouterTest, DeflectsViewersOnlyWhileSaturatedWithNothingLeftToWithdraw) {
-  const OverloadController& overload = network.get_node(kEdge).service.get_overload_controller();
+  const OverloadManager& overload = network.get_node(kEdge).service.get_overload_manager();
   network.join_channel(kEdge);
   network.queue_delay = 4s;
   network.run_for(1s);

@@ -1,10 +1,10 @@
-#include "delivery/admission/load_monitor.h"
+#include "delivery/overload/load_monitor.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
-#include "delivery/admission/overload_controller.h"
+#include "delivery/overload/overload_manager.h"
 #include "delivery/uplink_settings.h"
 
 namespace vmesh::delivery {
@@ -47,7 +47,7 @@ class LoadMonitorTest : public testing::Test {
   }
 
   Context context{create_uplink_settings(kCeilingBps), 1, MonotonicTime{}};
-  OverloadController controller{context};
+  OverloadManager controller{context};
   LinkEstimate link{.base_round_trip = 30ms};
   ResourceSample sample;
 };
@@ -94,9 +94,9 @@ TEST_F(LoadMonitorTest, AdmitsNoViewerToTheShareOfTheUplinkThatPeersUse) {
   request.set_bound(pb::AdmitRequest::BOUND_CAPACITY);
   controller.record_segment_requests(config, kSourceLog, 1);
   add_samples(20, 0.88 * kCeilingBps);
-  EXPECT_TRUE(controller.admit_viewer(request).admitted());
+  EXPECT_TRUE(controller.admit_viewer({}, request, true).admitted());
   add_samples(20, 0.02 * kCeilingBps, 0.86 * kCeilingBps);
-  EXPECT_FALSE(controller.admit_viewer(request).admitted());
+  EXPECT_FALSE(controller.admit_viewer({}, request, true).admitted());
 }
 
 }  // namespace

@@ -144,7 +144,7 @@ void QueueingModel::finish_handshake(const Job& job) {
   for (const double bitrate_bps : kBitratesBps) {
     request.add_bitrates_bps(static_cast<std::uint64_t>(bitrate_bps));
   }
-  if (controller_.admit_viewer(request).admitted()) {
+  if (controller_.admit_viewer(config_, request, true).admitted()) {
     viewer.is_admitted = true;
     viewer.next_sequence = get_live_sequence() + 1 - kInitialSegmentCount;
     ++sample_.viewer_start_total;

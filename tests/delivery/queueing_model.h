@@ -6,11 +6,11 @@
 #include <random>
 #include <vector>
 
-#include "delivery/admission/overload_controller.h"
+#include "delivery/overload/overload_manager.h"
 
 namespace vmesh::delivery {
 
-// One node of a fleet of equal cabinets, with an OverloadController and its HTTPS viewers. The
+// One node of a fleet of equal cabinets, with an OverloadManager and its HTTPS viewers. The
 // viewer threads are one server with a queue of handshakes and a queue of segments. Viewers fetch
 // each segment together, adapt their rendition, obey Retry-After, and reconnect when their
 // rendition is withdrawn.
@@ -42,7 +42,7 @@ class QueueingModel {
   Result run_for(Duration duration);
 
   [[nodiscard]] int count_playing() const;
-  [[nodiscard]] const OverloadController& get_controller() const { return controller_; }
+  [[nodiscard]] const OverloadManager& get_controller() const { return controller_; }
 
   double cores;
   bool viewers_adapt = true;  // Otherwise they step down only from a withdrawn rendition.
@@ -79,7 +79,7 @@ class QueueingModel {
   std::mt19937_64 random_;
   pb::ChannelConfig config_;
   Context context_;
-  OverloadController controller_{context_};
+  OverloadManager controller_{context_};
   std::vector<Viewer> viewers_;
   std::multimap<MonotonicTime, std::size_t> request_times_;  // Of the viewers that are not queued.
   std::deque<Job> handshakes_;

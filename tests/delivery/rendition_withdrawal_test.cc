@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "delivery/admission/overload_controller.h"
+#include "delivery/overload/overload_manager.h"
 #include "delivery/uplink_settings.h"
 
 namespace vmesh::delivery {
@@ -34,7 +34,7 @@ class RenditionWithdrawalTest : public testing::Test {
       if (utilization > 1) {
         pb::AdmitRequest request;
         request.set_bound(pb::AdmitRequest::BOUND_CAPACITY);
-        static_cast<void>(controller.admit_viewer(request));
+        static_cast<void>(controller.admit_viewer({}, request, true));
       }
       controller.handle_resource_sample(sample_);
       change_count += static_cast<int>(controller.get_withdrawn_count() != withdrawn_count);
@@ -48,7 +48,7 @@ class RenditionWithdrawalTest : public testing::Test {
   ResourceSample sample_;
 
  protected:
-  OverloadController controller{context_};
+  OverloadManager controller{context_};
 };
 
 TEST_F(RenditionWithdrawalTest, ShedsNothingForBurstsBelowSeventyPercent) {

@@ -7,7 +7,7 @@
 
 #include "core/delivery_port.h"
 #include "core/overloaded.h"
-#include "delivery/admission/overload_controller.h"
+#include "delivery/overload/overload_manager.h"
 #include "system/system.h"
 
 namespace vmesh::node {
@@ -76,6 +76,7 @@ DeliveryHost::DeliveryHost(Process& process, const NodeConfig& config,
                                 handle_input(std::move(request));
                               });
           }) {
+  pthread_getcpuclockid(pthread_self(), &log_cpu_clock_);
   // The state machines rely on estimates that stay constant while they handle one input.
   core_.set_link_source(
       [this](const NodeId& peer) { return transport_.get_link(peer, input_time_); });
@@ -237,8 +238,9 @@ void DeliveryHost::sample_resources() {
                      .viewer_active_time_total = viewers.active_time_total,
                      .viewer_cpu_time_total = viewers.cpu_time_total,
                      .protocol_cpu_time_total = read_cpu_time(CLOCK_THREAD_CPUTIME_ID),
+                     .log_cpu_time_total = read_cpu_time(log_cpu_clock_),
                      .unix_time_ms = read_unix_time_ms()});
-  const delivery::OverloadController& overload = core_.get_overload_controller();
+  const delivery::OverloadManager& overload = core_.get_overload_manager();
   viewer_server_.set_limits({.egress_bps = overload.get_monitor().get_egress_limit_bps(),
                              .cores = overload.get_monitor().get_cpu_limit_cores(),
                              .is_short_of_cpu = overload.is_short_of_cpu(),
@@ -258,7 +260,7 @@ void DeliveryHost::schedule_sample(Duration interval) {
 }
 
 void DeliveryHost::update_snapshot() {
-  const delivery::OverloadController& overload = core_.get_overload_controller();
+  const delivery::OverloadManager& overload = core_.get_overload_manager();
   const Snapshot snapshot{.peers = transport_.get_statistics(),
                           .subscribed_rendition_count = core_.count_subscribed_renditions(),
                           .withdrawn_rendition_count = overload.get_withdrawn_count(),

@@ -78,6 +78,7 @@ class DeliveryHost {
   MonotonicTime input_time_ = MonotonicClock::now();
   std::shared_ptr<const delivery::SteeringSnapshot> steering_snapshot_;  // The viewer server's.
   std::uint64_t charged_peer_bytes_ = 0;
+  clockid_t log_cpu_clock_{};
   std::atomic<std::uint64_t> log_bytes_total_ = 0;
   mutable std::mutex snapshot_mutex_;
   Snapshot snapshot_;

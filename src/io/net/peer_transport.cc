@@ -142,7 +142,8 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
   [[nodiscard]] LinkEstimate get_link(const NodeId& id, MonotonicTime now) const {
     const auto entry = peers_.find(id);
     if (entry != peers_.end() && entry->second.link) return entry->second.link->get_estimate(now);
-    return {.processing_delay = link_group_.processing_delay.get_delay(now)};
+    return {.processing_delay = link_group_.processing_delay.get_delay(now),
+            .waits = link_group_.processing_delay.get_totals()};
   }
 
   [[nodiscard]] std::vector<LinkStatus> list_links() const {

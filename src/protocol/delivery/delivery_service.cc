@@ -106,9 +106,8 @@ void DeliveryService::handle_channel_change(ChannelId channel_id) {
 }
 
 void DeliveryService::handle_resource_sample(const ResourceSample& sample) {
-  const std::size_t withdrawn_count = overload_.get_withdrawn_count();
   overload_.handle_resource_sample(sample);
-  if (overload_.get_withdrawn_count() > withdrawn_count) responder_.review_held_requests();
+  if (overload_.take_withdrawal()) responder_.review_held_requests();
   sender_.handle_resource_sample(sample);
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "delivery/admission/join_router.h"
-#include "delivery/admission/overload_controller.h"
+#include "delivery/overload/overload_manager.h"
 #include "delivery/relay/origin.h"
 #include "delivery/relay/peer_limiter.h"
 #include "delivery/relay/stream_table.h"
@@ -30,6 +30,7 @@ class DeliveryService {
   // Also called after the channel was deleted.
   void handle_channel_change(ChannelId channel_id);
   void handle_resource_sample(const ResourceSample& sample);
+  void set_log_delay(Duration delay) { overload_.set_log_delay(delay); }
   // Call after the due timers, and about every second. Streams and subscriptions expire only then.
   void handle_tick();
 
@@ -45,7 +46,7 @@ class DeliveryService {
   [[nodiscard]] SteeringSnapshotPointer find_steering_snapshot() const {
     return steering_.find_snapshot();
   }
-  [[nodiscard]] const OverloadController& get_overload_controller() const { return overload_; }
+  [[nodiscard]] const OverloadManager& get_overload_manager() const { return overload_; }
   [[nodiscard]] std::uint64_t get_cache_size_bytes() const {
     return streams_.get_cache_size_bytes();
   }
@@ -69,7 +70,7 @@ class DeliveryService {
   SegmentSender sender_;
   Origin origin_;
   StreamTable streams_;
-  OverloadController overload_;
+  OverloadManager overload_;
   MediaResponder responder_;
   VariantReader variant_reader_;
   JoinRouter join_router_;

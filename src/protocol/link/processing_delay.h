@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "core/time.h"
+#include "runtime/queue_meter.h"
 
 namespace vmesh::link {
 
@@ -14,6 +15,7 @@ class ProcessingDelay {
   static constexpr Duration kMaxDelay = 3s;
 
   void record_wait(Duration wait, MonotonicTime now) {
+    totals_.add_wait(wait);
     if (wait <= get_delay(now)) return;
     peak_ = std::min(wait, kMaxDelay);
     peak_time_ = now;
@@ -28,9 +30,12 @@ class ProcessingDelay {
     return peak_ > limit && get_delay(now) > limit;
   }
 
+  [[nodiscard]] WaitTotals get_totals() const { return totals_; }
+
  private:
   static constexpr Duration kHalfLife = 500ms;
 
+  WaitTotals totals_;
   Duration peak_{};
   MonotonicTime peak_time_ = kDistantPast;
 };

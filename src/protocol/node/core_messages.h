@@ -83,6 +83,11 @@ struct HeartbeatObserved {
   bool has_release = false;
 };
 
+// Sent when Context::get_queue_delay of the log core has changed by a millisecond.
+struct LogDelayChanged {
+  Duration queue_delay{};
+};
+
 struct StopBegun {};
 
 struct ProtocolLevelRaised {
@@ -92,7 +97,7 @@ struct ProtocolLevelRaised {
 // A SendMessage is the forged push of the defect zombie_primary, for a peer's delivery port.
 using LogUpdate = std::variant<DirectoryUpdate, ReplicaState, LiveEdgeAdvanced, ChunksCommitted,
                                MirrorExpired, ReadResponse, LookupResponse, HeartbeatObserved,
-                               StopBegun, ProtocolLevelRaised, SendMessage>;
+                               LogDelayChanged, StopBegun, ProtocolLevelRaised, SendMessage>;
 // The changes of one input of the log core. Read barriers require that the delivery core handles a
 // batch before any input that it takes after the log core's next input has begun.
 using LogUpdates = CoreBatch<LogUpdate>;
@@ -122,6 +127,7 @@ struct DeliveryStatus {
   pb::NodeReport report;                     // The delivery core's fields.
   MonotonicTime client_time = kDistantPast;  // Of the last request of a viewer or a peer.
   bool is_port_silent = false;               // See PortMonitor.
+  bool is_dominant = false;                  // See Context::is_delivery_dominant.
 };
 
 using DeliveryRequest =

@@ -97,7 +97,8 @@ class DeliveryCore::Services {
     if (std::ranges::any_of(effects, is_channel_message)) port_monitor_.record_send();
     if (status_throttle_.try_acquire(context_.get_time(), kStatusInterval)) {
       DeliveryStatus status{.client_time = client_time_,
-                            .is_port_silent = port_monitor_.is_silent()};
+                            .is_port_silent = port_monitor_.is_silent(),
+                            .is_dominant = delivery_.get_overload_manager().is_delivery_dominant()};
       mirror_.fill_status(status);
       delivery_.fill_report(status.report);
       requests_.push_status(std::move(status));
@@ -116,6 +117,7 @@ class DeliveryCore::Services {
                    [&](ProtocolLevelRaised& raised) {
                      context_.get_directory().raise_protocol_level(raised.level);
                    },
+                   [&](LogDelayChanged& change) { delivery_.set_log_delay(change.queue_delay); },
                    [&](StopBegun&) { context_.begin_stop(); },
                    [&](SendMessage& send) { context_.emit(std::move(send)); },
                    [&](auto& change) { mirror_.apply_update(std::move(change)); }},
@@ -223,8 +225,8 @@ std::size_t DeliveryCore::count_subscribed_renditions() const {
   return services_->get_delivery().count_subscribed_renditions();
 }
 
-const delivery::OverloadController& DeliveryCore::get_overload_controller() const {
-  return services_->get_delivery().get_overload_controller();
+const delivery::OverloadManager& DeliveryCore::get_overload_manager() const {
+  return services_->get_delivery().get_overload_manager();
 }
 
 }  // namespace vmesh::node

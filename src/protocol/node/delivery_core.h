@@ -11,7 +11,7 @@
 #include "runtime/link_estimate.h"
 
 namespace vmesh::delivery {
-class OverloadController;
+class OverloadManager;
 struct SteeringSnapshot;
 }  // namespace vmesh::delivery
 
@@ -46,7 +46,7 @@ class DeliveryCore {
   // Null while the core must answer steering requests. May change after each call of handle.
   [[nodiscard]] std::shared_ptr<const delivery::SteeringSnapshot> find_steering_snapshot() const;
   [[nodiscard]] std::size_t count_subscribed_renditions() const;
-  [[nodiscard]] const delivery::OverloadController& get_overload_controller() const;
+  [[nodiscard]] const delivery::OverloadManager& get_overload_manager() const;
 
  private:
   class Services;

@@ -160,6 +160,7 @@ class LogCore::Services {
                      exporter_.handle_status(status);
                      drain_.record_client_activity(status.client_time);
                      is_delivery_port_silent_ = status.is_port_silent;
+                     context_.set_delivery_dominant(status.is_dominant);
                      delivery_report_ = std::move(status.report);
                    }},
         request);

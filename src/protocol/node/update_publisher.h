@@ -23,6 +23,11 @@ class UpdatePublisher {
   [[nodiscard]] LogUpdates take_updates() {
     const std::uint32_t level = context_.get_directory().get_protocol_level();
     if (std::exchange(protocol_level_, level) != level) publish_lazily(ProtocolLevelRaised{level});
+    const Duration delay =
+        std::chrono::floor<std::chrono::milliseconds>(context_.get_queue_delay());
+    if (!is_receiver_stalled() && std::exchange(queue_delay_, delay) != delay) {
+      publish_lazily(LogDelayChanged{delay});
+    }
     return std::exchange(updates_, {});
   }
 
@@ -39,6 +44,7 @@ class UpdatePublisher {
   LogUpdates updates_;
   MonotonicTime status_time_;
   std::uint32_t protocol_level_ = 0;  // As published.
+  Duration queue_delay_{};            // Likewise.
 };
 
 }  // namespace vmesh::node

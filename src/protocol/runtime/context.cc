@@ -29,11 +29,14 @@ LinkEstimate Context::get_link(const NodeId& peer) const {
           .round_trip_variation = {},
           .processing_delay = link.processing_delay,
           .congestion_delay = link.congestion_delay,
+          .waits = link.waits,
           .last_ack_time = now_};
 }
 
 void Context::update_saturation() {
-  const Duration delay = get_link(get_node_id()).processing_delay;
+  const LinkEstimate link = get_link(get_node_id());
+  const Duration delay = link.processing_delay;
+  queue_meter_.add_sample(now_, link.waits);
   const bool was_saturated = is_saturated();
   saturation_detector_.add_sample(delay, now_);
   host_delay_.add_sample(delay, now_);

@@ -17,6 +17,7 @@
 #include "runtime/link_estimate.h"
 #include "runtime/liveness_sessions.h"
 #include "runtime/piggyback_queue.h"
+#include "runtime/queue_meter.h"
 #include "runtime/saturation_detector.h"
 #include "runtime/statistics.h"
 #include "runtime/timer_queue.h"
@@ -69,6 +70,12 @@ class Context {
   // True while this core's thread lacks CPU time. A log core then sheds renditions, and a delivery
   // core refuses joins.
   [[nodiscard]] bool is_saturated() const { return saturation_detector_.is_saturated(); }
+  // The standing delay of the messages for this core. See QueueMeter.
+  [[nodiscard]] Duration get_queue_delay() const { return queue_meter_.get_delay(); }
+  // For the log core: true while relaying and viewers take more CPU time than it does. They are
+  // then the cause of its delay, and the OverloadManager sheds them.
+  [[nodiscard]] bool is_delivery_dominant() const { return is_delivery_dominant_; }
+  void set_delivery_dominant(bool value) { is_delivery_dominant_ = value; }
   [[nodiscard]] Duration get_host_delay() const { return host_delay_.get_delay(); }
   // `value` is true while renditions are paused because the protocol thread lacked CPU time.
   void set_shedding(bool value) { is_shedding_ = value; }
@@ -127,7 +134,9 @@ class Context {
   };
   bool is_stopping_ = false;
   SaturationDetector saturation_detector_;
+  QueueMeter queue_meter_;
   HostDelay host_delay_;
+  bool is_delivery_dominant_ = false;
   bool is_shedding_ = false;
   LivenessSessions liveness_sessions_{*this};
   Statistics statistics_;

@@ -11,6 +11,7 @@
 
 #include "core/time.h"
 #include "runtime/effects.h"
+#include "runtime/queue_meter.h"
 
 namespace vmesh {
 
@@ -103,6 +104,7 @@ struct ResourceSample {
   std::uint64_t viewer_bytes_total = 0;           // Bytes sent to viewers.
   std::uint64_t viewer_unacknowledged_bytes = 0;  // The part of them that is still in the sockets.
   std::uint64_t peer_bytes_total = 0;             // Bytes sent to peers.
+  std::uint64_t received_bytes_total = 0;         // Bytes that the delivery core got from peers.
   std::uint64_t viewer_connection_count = 0;
   Duration viewer_queue_delay{};         // How long the oldest response has waited to be sent.
   std::uint64_t viewer_start_total = 0;  // Connections that have requested a segment.
@@ -112,6 +114,10 @@ struct ResourceSample {
   Duration viewer_active_time_total{};   // Of all work.
   Duration viewer_cpu_time_total{};      // Of all viewer threads.
   Duration protocol_cpu_time_total{};    // Of the delivery core.
+  Duration log_cpu_time_total{};         // Of the log core.
+  WaitTotals request_waits;              // Of viewers' requests, for the delivery core.
+  WaitTotals response_waits;             // Of its responses, for the viewer threads.
+  WaitTotals handshake_waits;            // Of viewers' TLS handshakes, for those threads.
   std::int64_t unix_time_ms = 0;         // Wall-clock time. See Context::get_unix_time_ms.
 };
 

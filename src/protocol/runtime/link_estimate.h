@@ -6,6 +6,7 @@
 
 #include "core/ids.h"
 #include "core/time.h"
+#include "runtime/queue_meter.h"
 
 namespace vmesh {
 
@@ -27,6 +28,7 @@ struct LinkEstimate {
   // congested fleet. One slow peer does not raise it. Also set on the link of a node to itself.
   Duration congestion_delay{};
   Duration peer_congestion_delay{};  // The same, as the peer reports it of its own links.
+  WaitTotals waits;       // Only of a node's link to itself: those of all messages for its thread.
   double loss_ratio = 0;  // Of recent packets to the peer. An outage is silence, not loss.
   std::uint64_t delivery_bytes_per_second = 0;
   // When the peer last acknowledged a new packet, which proves both directions of the path.

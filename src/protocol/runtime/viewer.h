@@ -90,6 +90,7 @@ struct ViewerResponse {
   PolicyVersion required_policy;                 // That of the newest media in the response.
   // Unless it is null, only a viewer that it admits may get this response.
   std::shared_ptr<const delivery::AccessPolicy> policy;
+  int priority_rank = 0;  // Segments only: that of the channel. A higher one is sent first.
 };
 
 }  // namespace vmesh

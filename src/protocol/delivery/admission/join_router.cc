@@ -272,8 +272,7 @@ pb::AdmitReply JoinRouter::admit_viewer(const pb::ChannelConfig& config, pb::Adm
   const pb::VariantList variants = variant_reader_.list_variants(config, /*is_rewind=*/false);
   request.clear_bitrates_bps();
   for (const auto& entry : variants.entries()) request.add_bitrates_bps(entry.bandwidth_bps());
-  overload_.register_ladder(config);
-  return overload_.admit_viewer(request);
+  return overload_.admit_viewer(config, request, streams_.is_carried(config.id()));
 }
 
 pb::AdmitReply JoinRouter::admit_as_member(const pb::ChannelConfig& config,

@@ -7,8 +7,8 @@
 #include <optional>
 #include <vector>
 
-#include "delivery/admission/overload_controller.h"
 #include "delivery/admission/set_router.h"
+#include "delivery/overload/overload_manager.h"
 #include "delivery/relay/stream_table.h"
 #include "delivery/serving/variant_reader.h"
 #include "runtime/context.h"
@@ -30,7 +30,7 @@ class JoinRouter {
   using LocalHandler = std::function<void(const ViewerRequest&, const pb::ChannelConfig&,
                                           MonotonicTime arrival_time)>;
 
-  JoinRouter(Context& context, StreamTable& streams, OverloadController& overload,
+  JoinRouter(Context& context, StreamTable& streams, OverloadManager& overload,
              VariantReader& variant_reader, LocalHandler serve_locally)
       : context_(context),
         streams_(streams),
@@ -120,7 +120,7 @@ class JoinRouter {
 
   Context& context_;
   StreamTable& streams_;
-  OverloadController& overload_;
+  OverloadManager& overload_;
   VariantReader& variant_reader_;
   LocalHandler serve_locally_;
   MonotonicTime active_time_ = kDistantPast;  // The last sweep before a drain.

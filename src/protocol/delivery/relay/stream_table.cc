@@ -38,6 +38,11 @@ Stream* StreamTable::find_stream(LogId log_id) {
   return relay == nullptr ? nullptr : relay->find_stream(log_id.number);
 }
 
+bool StreamTable::is_carried(ChannelId channel_id) const {
+  const auto entry = channels_.find(channel_id);
+  return entry != channels_.end() && entry->second.relay->count_subscribed_renditions() > 0;
+}
+
 bool StreamTable::could_form_cycle(const NodeId& source, const pb::ChannelConfig& config,
                                    Tier sender_tier) {
   if (sender_tier == pb::DeliveryMessage::TIER_LEAF) {

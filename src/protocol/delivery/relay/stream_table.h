@@ -22,6 +22,9 @@ class StreamTable {
   // Returns null if the stream has no state, or its channel was deleted.
   [[nodiscard]] Stream* find_stream(LogId log_id);
 
+  // True if this node subscribes to a rendition of the channel.
+  [[nodiscard]] bool is_carried(ChannelId channel_id) const;
+
   // Applies a change of the channel's configuration.
   void update_route(ChannelId channel_id) { std::ignore = find_relay(channel_id); }
 

@@ -187,7 +187,7 @@ void MediaResponder::handle_request(const ViewerRequest& request, const pb::Chan
   const bool follows_live_edge =
       request.kind == ViewerRequest::Kind::kPlaylist ||
       (live_edge != nullptr && !is_before_window(*live_edge, request.sequence.value_or(0)));
-  if (is_withdrawn(config, name.number, overload_.get_withdrawn_count())) {
+  if (is_withdrawn(config, name.number, overload_.get_withdrawn_count(config))) {
     stream.cancel_segment_demand();
     stream.demand_notices();
   } else if (follows_live_edge && name.generation != kUnknownGeneration) {
@@ -323,7 +323,7 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
                                                          const pb::ChannelConfig& config) {
   const ViewerRequest& request = held.request;
   if (held.generation != kUnknownGeneration &&
-      is_withdrawn(config, stream.get_log_id().number, overload_.get_withdrawn_count())) {
+      is_withdrawn(config, stream.get_log_id().number, overload_.get_withdrawn_count(config))) {
     return create_unavailable(request, "overloaded",
                               "the node is overloaded; use a lower rendition");
   }
@@ -480,7 +480,8 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
   if (live_edge != nullptr && !held.fetching && !held.is_rewind_admitted &&
       is_before_window(*live_edge, sequence)) {
     const pb::RenditionConfig& rendition = get_rendition(config, stream.get_log_id().number);
-    held.is_rewind_admitted = overload_.admit_rewind(estimate_segment_size(rendition, *live_edge));
+    held.is_rewind_admitted =
+        overload_.admit_rewind(config, estimate_segment_size(rendition, *live_edge));
     if (!held.is_rewind_admitted) {
       return create_unavailable(request, "overloaded", "the node is too busy for rewind");
     }
@@ -511,10 +512,10 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
     }
   }
   if (const SegmentPointer segment = stream.find_segment(sequence)) return respond(segment);
-  if (is_archived_part && !held.fetching && !overload_.is_refusing_rewind()) {
+  if (is_archived_part && !held.fetching && !overload_.is_refusing_rewind(config)) {
     stream.get_fetcher().start_fetch(part, false);
   }
-  return fetch_segment(held, stream);
+  return fetch_segment(held, stream, config);
 }
 
 // A part's name is that of the live edge that lists its digest. A request for one of the next parts
@@ -544,7 +545,8 @@ MediaResponder::Decision MediaResponder::decide_open_part(HeldRequest& held, Str
   return check_blocking_timeout(held, "no such part within 3 target durations");
 }
 
-MediaResponder::Decision MediaResponder::fetch_segment(HeldRequest& held, Stream& stream) {
+MediaResponder::Decision MediaResponder::fetch_segment(HeldRequest& held, Stream& stream,
+                                                       const pb::ChannelConfig& config) {
   const Sequence sequence = held.request.sequence.value_or(0);
   const pb::LiveEdge* live_edge = stream.find_live_edge();
   const bool is_saved = live_edge != nullptr && sequence < live_edge->next_sequence() &&
@@ -556,7 +558,7 @@ MediaResponder::Decision MediaResponder::fetch_segment(HeldRequest& held, Stream
   // the replicas have no quorum. But only the live edge shows whether the request is a rewind.
   const bool is_speculative = live_edge == nullptr && !held.fetching &&
                               held.generation != kUnknownGeneration &&
-                              !overload_.is_refusing_rewind();
+                              !overload_.is_refusing_rewind(config);
   if (is_speculative || (is_saved && !held.was_known_saved)) {
     if (!stream.get_fetcher().start_fetch(sequence, false)) {
       return create_unavailable(held.request, "overloaded", "too many fetches are in progress");

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "delivery/admission/overload_controller.h"
+#include "delivery/overload/overload_manager.h"
 #include "delivery/relay/stream_table.h"
 #include "runtime/context.h"
 
@@ -14,7 +14,7 @@ namespace vmesh::delivery {
 // live edge, a read barrier or a fetch.
 class MediaResponder {
  public:
-  MediaResponder(Context& context, StreamTable& streams, OverloadController& overload)
+  MediaResponder(Context& context, StreamTable& streams, OverloadManager& overload)
       : context_(context), streams_(streams), overload_(overload) {}
 
   // Answers or holds `request`.
@@ -77,7 +77,8 @@ class MediaResponder {
                                           const std::vector<FetchResult>& results);
   [[nodiscard]] std::string format_rendition_reports(const pb::ChannelConfig& config,
                                                      LogNumber excluded_number);
-  [[nodiscard]] Decision fetch_segment(HeldRequest& held, Stream& stream);
+  [[nodiscard]] Decision fetch_segment(HeldRequest& held, Stream& stream,
+                                       const pb::ChannelConfig& config);
   // Starts a barrier for `held` on the first call.
   [[nodiscard]] static bool confirm_live_edge(HeldRequest& held, Stream& stream);
   // For a playlist request that lacks only a barrier. Returns 503 at the request's timeout.
@@ -90,7 +91,7 @@ class MediaResponder {
 
   Context& context_;
   StreamTable& streams_;
-  OverloadController& overload_;
+  OverloadManager& overload_;
   std::map<LogId, HeldRequests> held_requests_;
   std::size_t held_count_ = 0;
   MonotonicTime blocking_deadline_ = MonotonicTime::max();

@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "delivery/admission/cpu_limiter.h"
-#include "delivery/admission/egress_limiter.h"
-#include "delivery/admission/rate_meter.h"
+#include "delivery/overload/cpu_limiter.h"
+#include "delivery/overload/egress_limiter.h"
+#include "delivery/overload/rate_meter.h"
 #include "runtime/context.h"
 #include "runtime/inputs.h"
 
@@ -36,6 +36,10 @@ class LoadMonitor {
   // True if the viewer threads are busier than the uplink.
   [[nodiscard]] bool is_cpu_bound() const {
     return playing_time_.get_rate() > uplink_time_.get_rate();
+  }
+  // True while the delivery core and the viewer threads take more CPU time than the log core.
+  [[nodiscard]] bool is_delivery_dominant() const {
+    return delivery_time_.get_rate() + cpu_time_.get_rate() > log_time_.get_rate();
   }
   // The CPU that the viewer threads get while they all have work.
   [[nodiscard]] double get_capacity_cores() const;
@@ -75,6 +79,8 @@ class LoadMonitor {
   RateMeter playing_time_;
   RateMeter active_time_;
   RateMeter cpu_time_;
+  RateMeter delivery_time_;
+  RateMeter log_time_;
   MonotonicTime saturation_start_time_ = kDistantPast;
   MonotonicTime saturation_time_ = kDistantPast;
 };

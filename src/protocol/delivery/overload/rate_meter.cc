@@ -1,4 +1,4 @@
-#include "delivery/admission/rate_meter.h"
+#include "delivery/overload/rate_meter.h"
 
 #include <algorithm>
 #include <vector>

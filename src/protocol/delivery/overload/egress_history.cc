@@ -1,4 +1,4 @@
-#include "delivery/admission/egress_history.h"
+#include "delivery/overload/egress_history.h"
 
 #include <algorithm>
 #include <cmath>

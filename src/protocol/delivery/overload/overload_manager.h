@@ -2,9 +2,10 @@
 
 #include <cstdint>
 
-#include "delivery/admission/bitrate_meter.h"
 #include "delivery/admission/join_forecast.h"
-#include "delivery/admission/load_monitor.h"
+#include "delivery/overload/bitrate_meter.h"
+#include "delivery/overload/load_monitor.h"
+#include "delivery/relay/token_bucket.h"
 #include "runtime/context.h"
 #include "runtime/inputs.h"
 
@@ -13,9 +14,9 @@ namespace vmesh::delivery {
 // Keeps a node's viewers within its measured capacity. LoadMonitor has the one trigger, a
 // utilization. As that rises, the actions are to refuse rewind, offer no parts to joins, withdraw
 // top renditions, and refuse joins. See journal/overload-controller.md.
-class OverloadController {
+class OverloadManager {
  public:
-  explicit OverloadController(Context& context) : context_(context), monitor_(context) {}
+  explicit OverloadManager(Context& context) : context_(context), monitor_(context) {}
 
   void record_peer(const NodeId& peer) { monitor_.record_peer(peer); }
   void handle_resource_sample(const ResourceSample& sample);
@@ -24,16 +25,27 @@ class OverloadController {
   // Records `request_count` requests for a live segment of log `number`.
   void record_segment_requests(const pb::ChannelConfig& config, LogNumber number,
                                std::uint32_t request_count);
-  // Reserves capacity for the viewer if it is admitted.
-  [[nodiscard]] pb::AdmitReply admit_viewer(const pb::AdmitRequest& request);
+  void set_log_delay(Duration delay) { log_delay_ = delay; }
+  [[nodiscard]] bool is_delivery_dominant() const { return monitor_.is_delivery_dominant(); }
+  // Call before any work for a join. Reserves capacity for the viewer if it is admitted, and unless
+  // the node already carries the channel, for its stream too.
+  [[nodiscard]] pb::AdmitReply admit_viewer(const pb::ChannelConfig& config,
+                                            const pb::AdmitRequest& request, bool is_carried);
+  // Call before sending an AdmitRequest. While this node is busy, each takes from a budget that
+  // record_remote_admission refills, so a full fleet refuses joins without messages.
+  [[nodiscard]] bool admit_remote_request();
+  void record_remote_admission();
   // Returns Retry-After for a refused join. Each gets the next free time in a schedule, so retries
   // take a fixed share of the node, however many viewers wait.
   [[nodiscard]] int schedule_retry_s(bool is_secure);
 
   // Returns whether a segment of `size` bytes that has left its playlist may be served. While
   // rewind is refused, a small share of the capacity remains for it.
-  [[nodiscard]] bool admit_rewind(std::uint64_t size);
+  [[nodiscard]] bool admit_rewind(const pb::ChannelConfig& config, std::uint64_t size);
   [[nodiscard]] bool is_refusing_rewind() const;
+  [[nodiscard]] bool is_refusing_rewind(const pb::ChannelConfig&) const {
+    return is_refusing_rewind();
+  }
 
   // True while the viewer threads are the busiest resource, and joins go to other nodes first.
   [[nodiscard]] bool is_short_of_cpu() const;
@@ -43,6 +55,11 @@ class OverloadController {
 
   [[nodiscard]] double get_spare_utilization() const;
   [[nodiscard]] std::size_t get_withdrawn_count() const { return withdrawn_count_; }
+  [[nodiscard]] std::size_t get_withdrawn_count(const pb::ChannelConfig&) const {
+    return withdrawn_count_;
+  }
+  // True if a rendition has been withdrawn since the last call.
+  [[nodiscard]] bool take_withdrawal() { return std::exchange(has_withdrawn_, false); }
   [[nodiscard]] const LoadMonitor& get_monitor() const { return monitor_; }
   void fill_report(pb::NodeReport& report) const;
 
@@ -72,6 +89,9 @@ class OverloadController {
   JoinForecast forecast_;
   BitrateMeter bitrates_;
   std::uint64_t viewer_connection_count_ = 0;
+  TokenBucket remote_requests_{32, 8};
+  Duration log_delay_{};
+  bool has_withdrawn_ = false;
   std::size_t withdrawn_count_ = 0;
   std::size_t max_withdrawn_count_ = 0;
   MonotonicTime change_time_ = kDistantPast;   // Of withdrawn_count_.

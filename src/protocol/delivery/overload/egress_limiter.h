@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "core/time.h"
-#include "delivery/admission/egress_history.h"
+#include "delivery/overload/egress_history.h"
 
 namespace vmesh::delivery {
 

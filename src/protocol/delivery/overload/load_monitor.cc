@@ -1,4 +1,4 @@
-#include "delivery/admission/load_monitor.h"
+#include "delivery/overload/load_monitor.h"
 
 #include <algorithm>
 #include <utility>
@@ -71,6 +71,8 @@ void LoadMonitor::handle_resource_sample(const ResourceSample& sample) {
   playing_time_.add_sample(now, to_seconds(sample.viewer_playing_time_total));
   active_time_.add_sample(now, to_seconds(sample.viewer_active_time_total));
   cpu_time_.add_sample(now, to_seconds(sample.viewer_cpu_time_total));
+  delivery_time_.add_sample(now, to_seconds(sample.protocol_cpu_time_total));
+  log_time_.add_sample(now, to_seconds(sample.log_cpu_time_total));
   const bool is_busy = get_sustained_utilization() >= kBusyUtilization;
   if (sample.viewer_queue_delay >= (is_busy ? kTargetDuration : kSaturatedQueueDelay)) {
     if (!is_saturated()) saturation_start_time_ = now;

@@ -1,4 +1,4 @@
-#include "delivery/admission/egress_limiter.h"
+#include "delivery/overload/egress_limiter.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,4 +1,4 @@
-#include "delivery/admission/cpu_limiter.h"
+#include "delivery/overload/cpu_limiter.h"
 
 #include <algorithm>
 

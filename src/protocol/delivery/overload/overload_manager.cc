@@ -1,4 +1,4 @@
-#include "delivery/admission/overload_controller.h"
+#include "delivery/overload/overload_manager.h"
 
 #include <fmt/core.h>
 
@@ -49,6 +49,7 @@ constexpr RetryCost kPlainRetryCost{100e-6, 8e3, 20s};
 constexpr RetryCost kSecureRetryCost{600e-6, 32e3, 120s};
 constexpr double kRetryCpuShare = 0.1;
 constexpr double kRetryUplinkShare = 0.05;
+constexpr double kRequestsPerAdmission = 3;
 constexpr int kRetrySpreadS = 3;
 constexpr double kRewindShare = 0.03;
 
@@ -64,7 +65,7 @@ double estimate_bitrate_bps(const pb::AdmitRequest& request, std::size_t withdra
 
 }  // namespace
 
-void OverloadController::handle_resource_sample(const ResourceSample& sample) {
+void OverloadManager::handle_resource_sample(const ResourceSample& sample) {
   const MonotonicTime now = context_.get_time();
   viewer_connection_count_ = sample.viewer_connection_count;
   monitor_.handle_resource_sample(sample);
@@ -82,20 +83,22 @@ void OverloadController::handle_resource_sample(const ResourceSample& sample) {
   }
 }
 
-void OverloadController::register_ladder(const pb::ChannelConfig& config) {
+void OverloadManager::register_ladder(const pb::ChannelConfig& config) {
   const auto withdrawable_count =
       static_cast<std::size_t>(std::max(config.renditions_size() - 1, 0));
   max_withdrawn_count_ = std::max(max_withdrawn_count_, withdrawable_count);
 }
 
-void OverloadController::record_segment_requests(const pb::ChannelConfig& config, LogNumber number,
-                                                 std::uint32_t request_count) {
+void OverloadManager::record_segment_requests(const pb::ChannelConfig& config, LogNumber number,
+                                              std::uint32_t request_count) {
   bitrates_.add_requests(context_.get_time(), request_count,
                          static_cast<double>(get_rendition(config, number).bitrate_bps()),
                          static_cast<double>(config.renditions().rbegin()->bitrate_bps()));
 }
 
-pb::AdmitReply OverloadController::admit_viewer(const pb::AdmitRequest& request) {
+pb::AdmitReply OverloadManager::admit_viewer(const pb::ChannelConfig& config,
+                                             const pb::AdmitRequest& request, bool /*is_carried*/) {
+  register_ladder(config);
   pb::AdmitReply reply;
   reply.set_token(request.token());
   if (context_.is_draining()) return reply;
@@ -116,7 +119,16 @@ pb::AdmitReply OverloadController::admit_viewer(const pb::AdmitRequest& request)
   return reply;
 }
 
-int OverloadController::schedule_retry_s(bool is_secure) {
+bool OverloadManager::admit_remote_request() {
+  return has_capacity(pb::AdmitRequest::BOUND_SPILL) ||
+         remote_requests_.try_remove_tokens(1, context_.get_time());
+}
+
+void OverloadManager::record_remote_admission() {
+  remote_requests_.add_tokens(kRequestsPerAdmission);
+}
+
+int OverloadManager::schedule_retry_s(bool is_secure) {
   const MonotonicTime now = context_.get_time();
   const RetryCost& cost = is_secure ? kSecureRetryCost : kPlainRetryCost;
   const double interval_s =
@@ -128,7 +140,7 @@ int OverloadController::schedule_retry_s(bool is_secure) {
          static_cast<int>(context_.generate_token() % kRetrySpreadS);
 }
 
-bool OverloadController::admit_rewind(std::uint64_t size) {
+bool OverloadManager::admit_rewind(const pb::ChannelConfig& /*config*/, std::uint64_t size) {
   if (!is_refusing_rewind()) return true;
   if (context_.get_time() < next_rewind_time_) return false;
   const double rewind_bps = kRewindShare * monitor_.get_capacity_bps();
@@ -138,30 +150,30 @@ bool OverloadController::admit_rewind(std::uint64_t size) {
 }
 
 // Renditions return in steps of several seconds, and rewind need not wait for the last of them.
-bool OverloadController::is_refusing_rewind() const {
+bool OverloadManager::is_refusing_rewind() const {
   return monitor_.is_saturated() || monitor_.get_sustained_utilization() >= kRewindUtilization ||
          ((withdrawn_count_ > 0 || is_refusing_joins()) &&
           monitor_.get_utilization() >= kBusyUtilization);
 }
 
-bool OverloadController::is_short_of_cpu() const {
+bool OverloadManager::is_short_of_cpu() const {
   return monitor_.is_cpu_bound() && !has_capacity(pb::AdmitRequest::BOUND_SPILL);
 }
 
-bool OverloadController::is_deflecting_viewers() const {
+bool OverloadManager::is_deflecting_viewers() const {
   return monitor_.is_saturated() && withdrawn_count_ >= max_withdrawn_count_;
 }
 
 // Parts cost CPU but no bandwidth, so on the CPU they end before the lowest full utilization.
-bool OverloadController::is_withholding_parts() const {
+bool OverloadManager::is_withholding_parts() const {
   return withdrawn_count_ > 0 || is_refusing_joins() || is_refusing_rewind() || is_short_of_cpu();
 }
 
-bool OverloadController::is_refusing_joins() const {
+bool OverloadManager::is_refusing_joins() const {
   return context_.get_time() - refusal_time_ < kRefusalLifetime;
 }
 
-void OverloadController::fill_report(pb::NodeReport& report) const {
+void OverloadManager::fill_report(pb::NodeReport& report) const {
   report.set_egress_bps(static_cast<std::uint64_t>(monitor_.get_egress_bps()));
   report.set_viewer_connection_count(viewer_connection_count_);
 }
@@ -169,7 +181,7 @@ void OverloadController::fill_report(pb::NodeReport& report) const {
 // A withdrawal makes viewers reconnect, which costs about as much CPU as it frees. So on the CPU it
 // waits until the viewers have failed to step down by themselves. Refused joins may never fetch
 // anything, so they withdraw only on an uplink that viewers have filled.
-bool OverloadController::needs_withdrawal() const {
+bool OverloadManager::needs_withdrawal() const {
   if (monitor_.is_cpu_bound()) {
     return monitor_.get_saturation_duration() >= kStepDownDuration &&
            monitor_.get_sustained_playing_utilization() >= kWithdrawUtilization;
@@ -178,19 +190,20 @@ bool OverloadController::needs_withdrawal() const {
          (is_refusing_joins() && monitor_.get_utilization() >= compute_full_utilization());
 }
 
-void OverloadController::withdraw_rendition() {
+void OverloadManager::withdraw_rendition() {
   if (withdrawn_count_ >= max_withdrawn_count_) return;
   if (restoration_.time == change_time_ &&
       context_.get_time() - change_time_ < kPrematureRestoreInterval) {
     failed_restoration_ = restoration_;
   }
+  has_withdrawn_ = true;
   set_withdrawn_count(withdrawn_count_ + 1);
 }
 
 // Only a trial shows how many viewers prefer a withdrawn rendition. Those that would fit if each
 // doubled the load return at once, and otherwise one per kSettleDuration. A restoration that has
 // failed is repeated only after a backoff, or at a lower load.
-void OverloadController::restore_renditions() {
+void OverloadManager::restore_renditions() {
   const MonotonicTime now = context_.get_time();
   double utilization = predict_utilization();
   std::size_t count = withdrawn_count_;
@@ -204,22 +217,22 @@ void OverloadController::restore_renditions() {
   if (count < withdrawn_count_) set_withdrawn_count(count);
 }
 
-double OverloadController::get_spare_utilization() const {
+double OverloadManager::get_spare_utilization() const {
   return std::max(1 - predict_utilization(), 0.0);
 }
 
 // Uses the present capacity, which the first viewers of a surge reveal after their admission.
-double OverloadController::get_forecast_utilization() const {
+double OverloadManager::get_forecast_utilization() const {
   return forecast_.get_egress_bps() / monitor_.get_capacity_bps();
 }
 
 // Includes the viewers that have just been admitted.
-double OverloadController::predict_utilization() const {
+double OverloadManager::predict_utilization() const {
   return monitor_.get_utilization() + kStartupFactor * get_forecast_utilization();
 }
 
 // Of the handshakes, only those of retries continue after a surge.
-double OverloadController::predict_lowest_utilization() const {
+double OverloadManager::predict_lowest_utilization() const {
   if (withdrawn_count_ >= max_withdrawn_count_) return predict_utilization();
   const double utilization =
       std::min(monitor_.get_utilization(), monitor_.get_playing_utilization() + kRetryCpuShare);
@@ -229,7 +242,7 @@ double OverloadController::predict_lowest_utilization() const {
              (utilization - peer_utilization + kStartupFactor * get_forecast_utilization());
 }
 
-void OverloadController::set_withdrawn_count(std::size_t count) {
+void OverloadManager::set_withdrawn_count(std::size_t count) {
   withdrawn_count_ = count;
   change_time_ = busy_time_ = context_.get_time();
   context_.report({.severity = Severity::kWarning,
@@ -239,7 +252,7 @@ void OverloadController::set_withdrawn_count(std::size_t count) {
                                          monitor_.get_capacity_bps() / 1e6, count)});
 }
 
-bool OverloadController::has_capacity(pb::AdmitRequest::Bound bound) const {
+bool OverloadManager::has_capacity(pb::AdmitRequest::Bound bound) const {
   if (bound == pb::AdmitRequest::BOUND_NONE) return true;
   const double forecast = get_forecast_utilization();
   if (context_.is_saturated()) return false;
@@ -254,7 +267,7 @@ bool OverloadController::has_capacity(pb::AdmitRequest::Bound bound) const {
 }
 
 // Admitted viewers are never refused, so the other cabinets keep capacity for those of the largest.
-double OverloadController::compute_full_utilization() const {
+double OverloadManager::compute_full_utilization() const {
   std::size_t node_count = 0;
   std::size_t largest_count = 0;
   for (const auto& [cabinet, node_ids] : context_.get_directory().get_cabinets()) {

@@ -1,4 +1,4 @@
-#include "delivery/admission/overload_controller.h"
+#include "delivery/overload/overload_manager.h"
 
 #include <gtest/gtest.h>
 
@@ -14,7 +14,7 @@ struct Bottleneck {
   double min_goodput;  // As a share of the capacity at the lowest rendition.
 };
 
-class OverloadControllerTest : public testing::TestWithParam<Bottleneck> {
+class OverloadManagerTest : public testing::TestWithParam<Bottleneck> {
  protected:
   static QueueingModel create_model(std::uint64_t seed) {
     return {GetParam().cores, GetParam().uplink_bps, seed};
@@ -31,12 +31,12 @@ class OverloadControllerTest : public testing::TestWithParam<Bottleneck> {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(, OverloadControllerTest,
+INSTANTIATE_TEST_SUITE_P(, OverloadManagerTest,
                          testing::Values(Bottleneck{"Cpu", 0.05, 10e9, 0.6},
                                          Bottleneck{"Uplink", 2, 300e6, 0.65}),
                          [](const auto& info) { return info.param.name; });
 
-TEST_P(OverloadControllerTest, KeepsViewersPlayingAtAnyOfferedLoadThroughCabinetLoss) {
+TEST_P(OverloadManagerTest, KeepsViewersPlayingAtAnyOfferedLoadThroughCabinetLoss) {
   for (const int multiple : {1, 2, 3, 5}) {
     for (const std::uint64_t seed : {1, 2, 3}) {
       SCOPED_TRACE(testing::Message() << "multiple=" << multiple << ", seed=" << seed);
@@ -58,7 +58,7 @@ TEST_P(OverloadControllerTest, KeepsViewersPlayingAtAnyOfferedLoadThroughCabinet
   }
 }
 
-TEST_P(OverloadControllerTest, ShedsNothingForASurgeToSixtyPercent) {
+TEST_P(OverloadManagerTest, ShedsNothingForASurgeToSixtyPercent) {
   QueueingModel model = create_model(1);
   model.add_viewers(0.6 * model.compute_capacity(false), 60s);
   const QueueingModel::Result result = model.run_for(90s);
@@ -67,7 +67,7 @@ TEST_P(OverloadControllerTest, ShedsNothingForASurgeToSixtyPercent) {
   expect_full_service(model);
 }
 
-TEST_P(OverloadControllerTest, RarelyRestoresARenditionUnderSustainedOverload) {
+TEST_P(OverloadManagerTest, RarelyRestoresARenditionUnderSustainedOverload) {
   for (const double multiple : {1.1, 1.4, 1.8}) {
     SCOPED_TRACE(multiple);
     QueueingModel model = create_model(1);
@@ -78,7 +78,7 @@ TEST_P(OverloadControllerTest, RarelyRestoresARenditionUnderSustainedOverload) {
   }
 }
 
-TEST_P(OverloadControllerTest, RestoresFullServiceWithinFifteenSecondsOfAnyOverload) {
+TEST_P(OverloadManagerTest, RestoresFullServiceWithinFifteenSecondsOfAnyOverload) {
   for (const double multiple : {1.1, 1.7, 3.0, 6.0, 12.0}) {
     for (const Duration duration : {20s, 24s, 28s, 120s}) {
       SCOPED_TRACE(testing::Message() << multiple << " for " << to_seconds(duration) << " s");
@@ -93,7 +93,7 @@ TEST_P(OverloadControllerTest, RestoresFullServiceWithinFifteenSecondsOfAnyOverl
   }
 }
 
-TEST(OverloadControllerCapacityTest, FollowsACpuQuotaThatChanges) {
+TEST(OverloadManagerCapacityTest, FollowsACpuQuotaThatChanges) {
   QueueingModel model(0.1, 10e9, 1);
   model.viewers_adapt = false;
   model.add_viewers(0.6 * model.compute_capacity(false), 30s);
@@ -107,7 +107,7 @@ TEST(OverloadControllerCapacityTest, FollowsACpuQuotaThatChanges) {
   EXPECT_EQ(model.get_controller().get_withdrawn_count(), 0U);
 }
 
-TEST(OverloadControllerCapacityTest, WithdrawsNothingFromViewersThatStepDownForASmallerQuota) {
+TEST(OverloadManagerCapacityTest, WithdrawsNothingFromViewersThatStepDownForASmallerQuota) {
   QueueingModel model(0.1, 10e9, 1);
   model.add_viewers(0.6 * model.compute_capacity(false), 30s);
   model.run_for(40s);
@@ -117,13 +117,14 @@ TEST(OverloadControllerCapacityTest, WithdrawsNothingFromViewersThatStepDownForA
   EXPECT_LT(result.stalled_s, 0.01 * result.played_s);
 }
 
-TEST(OverloadControllerCapacityTest, CountsEarlierJoinsAgainstACapacityThatIsMeasuredLater) {
+TEST(OverloadManagerCapacityTest, CountsEarlierJoinsAgainstACapacityThatIsMeasuredLater) {
   Context context({}, 1, MonotonicTime{});
-  OverloadController controller(context);
+  OverloadManager controller(context);
   pb::AdmitRequest request;
   request.set_bound(pb::AdmitRequest::BOUND_CAPACITY);
   request.add_bitrates_bps(3'000'000);
-  for (int index = 0; index < 50; ++index) ASSERT_TRUE(controller.admit_viewer(request).admitted());
+  for (int index = 0; index < 50; ++index)
+    ASSERT_TRUE(controller.admit_viewer({}, request, true).admitted());
   // 40 Mbit/s take 40% of the viewer threads, so those joins alone exceed the capacity.
   ResourceSample sample;
   for (int index = 0; index < 12; ++index) {
@@ -132,7 +133,7 @@ TEST(OverloadControllerCapacityTest, CountsEarlierJoinsAgainstACapacityThatIsMea
     sample.viewer_bytes_total += 1'250'000;
     sample.viewer_busy_time_total = sample.viewer_playing_time_total += 100ms;
   }
-  EXPECT_FALSE(controller.admit_viewer(request).admitted());
+  EXPECT_FALSE(controller.admit_viewer({}, request, true).admitted());
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "delivery/admission/bitrate_meter.h"
+#include "delivery/overload/bitrate_meter.h"
 
 #include <algorithm>
 #include <cmath>
