@@ -20,4 +20,9 @@ inline constexpr int kPriorityCount = 3;
   return std::max(config.transcode_min_viewers(), 1U);
 }
 
+// The audience for which an idle rendition of the channel starts.
+[[nodiscard]] inline std::uint32_t get_start_audience(const pb::ChannelConfig& config) {
+  return config.transcoding() == pb::TRANSCODING_ON_DEMAND ? get_transcode_min_viewers(config) : 1;
+}
+
 }  // namespace vmesh

@@ -193,7 +193,7 @@ void Candidate::send_request() {
   request.set_epoch(request_ ? request_->epoch : Epoch{});
   request.set_token(token_);
   request.set_has_quorum(request_ && request_->quorum_time);
-  request.set_is_saturated(context_.refuses_broadcasts());
+  request.set_is_saturated(context_.refuses_broadcast(0));
   if (claim_) *request.mutable_claim() = *claim_;
   send_to_replicas(context_, log_id_, body);
   send_time_ = context_.get_time();

@@ -74,7 +74,7 @@ pb::LeaseReply LeaseGrantor::handle_request(const NodeId& source, const pb::Leas
       return reply;
     }
   }
-  const bool is_refused = (context_.refuses_broadcasts() || request.is_saturated()) &&
+  const bool is_refused = (context_.refuses_broadcast(0) || request.is_saturated()) &&
                           request.has_claim() && request.epoch() == 0 &&
                           !expects_publisher(context_, records);
   reply.set_result(is_refused ? pb::LeaseReply::RESULT_SATURATED

@@ -269,7 +269,8 @@ class LogCore::Services {
 
   void handle_heartbeat(const NodeId& source, pb::Heartbeat heartbeat) {
     for (pb::Heartbeat::Lease& lease : *heartbeat.mutable_leases()) {
-      lease.set_audience(exporter_.get_audience({lease.channel_id(), lease.log_number()}));
+      lease.mutable_demand()->set_audience(
+          exporter_.get_audience({lease.channel_id(), lease.log_number()}));
       lease.set_stopping(context_.is_stopping());
     }
     replicas_.handle_heartbeat(source, std::move(heartbeat));

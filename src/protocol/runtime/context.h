@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <map>
 #include <random>
 #include <string>
@@ -77,9 +78,17 @@ class Context {
   [[nodiscard]] bool is_delivery_dominant() const { return is_delivery_dominant_; }
   void set_delivery_dominant(bool value) { is_delivery_dominant_ = value; }
   [[nodiscard]] Duration get_host_delay() const { return host_delay_.get_delay(); }
-  // `value` is true while renditions are paused because the protocol thread lacked CPU time.
-  void set_shedding(bool value) { is_shedding_ = value; }
-  [[nodiscard]] bool refuses_broadcasts() const { return is_saturated() || is_shedding_; }
+  // True while the log core is saturated by its own work.
+  [[nodiscard]] bool is_log_overloaded() const { return is_saturated() && !is_delivery_dominant_; }
+  // `is_shedding` is true while renditions are paused for that. `sheddable_rank` is the lowest
+  // priority of a running rendition that can pause.
+  void set_shedding(bool is_shedding, int sheddable_rank) {
+    is_shedding_ = is_shedding;
+    sheddable_rank_ = sheddable_rank;
+  }
+  [[nodiscard]] bool refuses_broadcast(int priority_rank) const {
+    return (is_log_overloaded() || is_shedding_) && priority_rank <= sheddable_rank_;
+  }
 
   void record_handshake(const NodeId& peer);
   // True shortly after record_handshake. The peer's host is then reachable, but a reply may wait
@@ -138,6 +147,7 @@ class Context {
   HostDelay host_delay_;
   bool is_delivery_dominant_ = false;
   bool is_shedding_ = false;
+  int sheddable_rank_ = std::numeric_limits<int>::max();
   LivenessSessions liveness_sessions_{*this};
   Statistics statistics_;
   std::vector<Effect> effects_;

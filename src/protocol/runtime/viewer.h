@@ -21,6 +21,8 @@ inline constexpr std::string_view kNoPartsParameter = "parts=0";
 inline constexpr std::string_view kRewindParameter = "rewind=1";
 inline constexpr std::string_view kRelativeParameter = "relative=1";
 inline constexpr std::string_view kMergeParameterName = "merge";
+// Begins a relative ViewerResponse::location, to which the server appends each request's own query.
+inline constexpr std::string_view kSiblingLocationPrefix = "../";
 // Its value is the node that admitted the viewer.
 inline constexpr std::string_view kAdmittingNodeParameterName = "node";
 

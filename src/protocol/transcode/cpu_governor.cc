@@ -128,7 +128,7 @@ void CpuGovernor::take_sample() {
   restore_load();
   update_shedding();
   const bool is_urgent =
-      context_.refuses_broadcasts() || get_spare_cores() < 0 ||
+      context_.refuses_broadcast(0) || get_spare_cores() < 0 ||
       std::ranges::any_of(transcoders_, [&](const auto& entry) {
         const Primary* primary = entry.second.find_primary();
         return primary != nullptr && (!primary->is_running() || !is_settled(entry.second));
@@ -147,7 +147,7 @@ void CpuGovernor::update_shedding() {
   });
   if (has_paused_rendition && now - saturation_time_ < kRecoveryDuration) shedding_time_ = now;
   // A resumed rendition takes a segment to show its load.
-  context_.set_shedding(now - shedding_time_ < kSpeedWindow);
+  context_.set_shedding(now - shedding_time_ < kSpeedWindow, 0);
 }
 
 // A channel's lowest running rendition, which is shed last, pays for the decoder.

@@ -123,7 +123,7 @@ void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_ti
   writer_.handle_heartbeat_reply(source, send_time, lease);
   const pb::ChannelConfig& config = get_channel();
   retention_floor_ = std::max<Sequence>(retention_floor_, lease.retention_floor());
-  audiences_[source] = lease.audience();
+  audiences_[source] = lease.demand().audience();
   std::erase_if(audiences_,
                 [&](const auto& entry) { return !is_member(config.membership(), entry.first); });
   off_air_replies_[source] = lease.off_air();
