@@ -74,6 +74,13 @@ NodeHost& Cluster::get_node(const NodeId& node_id) const {
   return dynamic_cast<NodeHost&>(*context_.processes.at(node_id));
 }
 
+NodeHost* Cluster::find_node_of_url(std::string_view url) const {
+  const auto node = std::ranges::find_if(nodes_, [&](const NodeHost* candidate) {
+    return url.starts_with("http://" + candidate->get_info().host() + ":");
+  });
+  return node == nodes_.end() ? nullptr : *node;
+}
+
 std::size_t Cluster::get_cabinet_index(const NodeHost& node) const {
   return (node.get_address() - cabinets_.size()) / get_scenario().topology.nodes_per_cabinet;
 }

@@ -35,6 +35,8 @@ class Cluster {
   }
 
   [[nodiscard]] NodeHost& get_node(const NodeId& node_id) const;
+  // Returns null unless `url` starts with the address of a node.
+  [[nodiscard]] NodeHost* find_node_of_url(std::string_view url) const;
   [[nodiscard]] std::size_t get_cabinet_index(const NodeHost& node) const;
   // Returns a random node of the cabinet after that of `node`, as a client does after a failure.
   [[nodiscard]] NodeHost& select_fallback_node(const NodeHost& node) const;

@@ -76,6 +76,7 @@ Totals run_seeds(const Arguments& arguments) {
           (arguments.options.runs_degraded_link ? " --degraded-link" : "") +
           (arguments.options.runs_channel_lifecycle ? " --channel-lifecycle" : "") +
           (arguments.options.runs_channel_recovery ? " --channel-recovery" : "") +
+          (arguments.options.runs_shared_bottleneck ? " --shared-bottleneck" : "") +
           (arguments.options.low_latency ? " --low-latency" : "");
       crash_message = fmt::format("seed={} crashed\n  replay: {}\n", seed, command);
       const RunResult result = run_simulation(seed, arguments.options);
@@ -125,6 +126,10 @@ int run_command(int argument_count, char** argument_values) {
                "Recover a channel from one disk during faults")
       ->excludes("--maintenance", "--degraded-link", "--second-failure", "--cpu-quota",
                  "--channel-lifecycle");
+  app.add_flag("--shared-bottleneck", arguments.options.runs_shared_bottleneck,
+               "Bring three times the viewers that the hosts' packet queues or CPUs can carry")
+      ->excludes("--maintenance", "--degraded-link", "--second-failure", "--cpu-quota",
+                 "--channel-lifecycle", "--channel-recovery");
   app.add_flag("--low-latency", arguments.options.low_latency, "Create channels that have parts");
   app.add_flag("--events", arguments.prints_events, "Print how often each event occurred");
   app.add_option("--cabinets", topology.cabinet_count, "Default: chosen by the seed")

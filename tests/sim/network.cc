@@ -55,17 +55,51 @@ void Network::send_link_packet(Address source, Address destination, std::size_t 
     path.drain_time = now + queue_delay;
   }
   if (draw_uplink_loss(path) || draw_loss(source, destination)) return;
-  environment_.schedule(queue_delay + draw_delay(), std::move(deliver));
+  pass_queues(source, destination, queue_delay + draw_delay(), std::move(deliver));
 }
 
 void Network::send_packet(Address source, Address destination, Task deliver) {
-  if (!draw_loss(source, destination)) environment_.schedule(draw_delay(), std::move(deliver));
+  if (draw_loss(source, destination)) return;
+  pass_queues(source, destination, draw_delay(), std::move(deliver));
+}
+
+PacketQueue* Network::find_queue(Address address) const {
+  const auto entry = queues_.find(address);
+  return entry == queues_.end() ? nullptr : entry->second;
+}
+
+void Network::add_leading_packets(Address source, std::size_t count) {
+  PacketQueue* queue = find_queue(source);
+  if (queue != nullptr) std::ignore = queue->try_add_packets(count, environment_.get_time());
+}
+
+void Network::pass_queues(Address source, Address destination, Duration delay, Task deliver) {
+  PacketQueue* egress = find_queue(source);
+  PacketQueue* ingress = find_queue(destination);
+  if (egress == ingress) return environment_.schedule(delay, std::move(deliver));
+  const auto add_packet = [this](PacketQueue* queue) {
+    return queue == nullptr ? Duration::zero() : queue->try_add_packets(1, environment_.get_time());
+  };
+  const std::optional<Duration> egress_wait = add_packet(egress);
+  if (!egress_wait) return;
+  environment_.schedule(*egress_wait + delay,
+                        [this, add_packet, ingress, deliver = std::move(deliver)]() mutable {
+                          if (const std::optional<Duration> wait = add_packet(ingress)) {
+                            environment_.schedule(*wait, std::move(deliver));
+                          }
+                        });
 }
 
 void Network::send_on_stream(const std::shared_ptr<Stream>& stream, Task deliver) {
   if (stream->is_broken) return;
   client_streams_.insert(stream);
-  const Duration delay = draw_delay() + std::exchange(stream->initial_delay, {});
+  Duration delay = draw_delay() + std::exchange(stream->initial_delay, {});
+  for (const Address address : {stream->source, stream->destination}) {
+    add_leading_packets(address, 1);
+    if (const PacketQueue* queue = find_queue(address)) {
+      delay += queue->get_delay(environment_.get_time());
+    }
+  }
   stream->queue.emplace_back(environment_.get_time() + delay, std::move(deliver));
   if (stream->queue.size() == 1) {
     environment_.schedule(delay, [this, stream] { drain_stream(stream); });

@@ -9,6 +9,7 @@
 
 #include "sim/environment.h"
 #include "sim/scenario.h"
+#include "sim/shared_resources.h"
 
 namespace vmesh::sim {
 
@@ -71,6 +72,11 @@ class Network {
   virtual void send_packet(Address source, Address destination, Task deliver);
   void send_on_stream(const std::shared_ptr<Stream>& stream, Task deliver);
 
+  // The packets between `address` and the addresses of other queues, or of none, then pass `queue`.
+  void attach_queue(Address address, PacketQueue& queue) { queues_[address] = &queue; }
+  // Occupies the queue of `source` with `count` packets, which precede the next one.
+  void add_leading_packets(Address source, std::size_t count);
+
   // Returns an id for remove_partition.
   [[nodiscard]] std::uint64_t add_partition(Partition partition);
   void remove_partition(std::uint64_t partition_id) { partitions_.erase(partition_id); }
@@ -91,6 +97,9 @@ class Network {
   [[nodiscard]] bool draw_loss(Address source, Address destination);
   [[nodiscard]] bool draw_uplink_loss(Path& path);
   [[nodiscard]] Duration draw_delay();
+  [[nodiscard]] PacketQueue* find_queue(Address address) const;
+  // Runs `deliver` after `delay` and the waits in both hosts' queues, unless one is full.
+  void pass_queues(Address source, Address destination, Duration delay, Task deliver);
   void drain_stream(const std::shared_ptr<Stream>& stream);
 
   Environment& environment_;
@@ -99,6 +108,7 @@ class Network {
   std::map<std::uint64_t, Partition> partitions_;
   std::uint64_t partition_count_ = 0;
   std::map<std::pair<Address, Address>, Path> paths_;
+  std::map<Address, PacketQueue*> queues_;
   std::set<std::shared_ptr<Stream>> client_streams_;
 };
 

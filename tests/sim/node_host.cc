@@ -154,7 +154,7 @@ void NodeHost::execute_log_effects(std::vector<Effect> effects) {
 }
 
 void NodeHost::handle_delivery_input(Input input) {
-  count_operation();
+  count_operation(Thread::kDelivery);
   handle_updates();
   execute_delivery_effects(delivery_core_->handle(std::move(input), get_local_time()));
 }
@@ -298,6 +298,10 @@ void NodeHost::execute(ViewerResponse& response) {
   auto request = viewer_requests_.extract(response.request_id);
   require(!request.empty(), "interface", "node={} answered request_id={} twice", get_id(),
           response.request_id);
+  const std::size_t packet_count =
+      response.etag.empty() ? 1 : get_context().scenario.segment_packet_count;
+  add_cpu_work(Thread::kDelivery, packet_count);
+  get_context().network.add_leading_packets(get_address(), packet_count - 1);
   get_context().network.send_packet(get_address(), kClientAddress,
                                     [callback = std::move(request.mapped()),
                                      response = std::move(response)] { callback(response); });

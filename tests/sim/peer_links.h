@@ -20,6 +20,7 @@ class PeerLinks {
   [[nodiscard]] LinkEstimate get_estimate(Address peer, MonotonicTime now) const;
   [[nodiscard]] link::Inbox<NodeId>& get_inbox() { return inbox_; }
   [[nodiscard]] link::ProcessingDelay& get_processing_delay() { return group_.processing_delay; }
+  [[nodiscard]] const link::LinkStatistics& get_statistics() const { return group_.statistics; }
   // Sends the packets that are due. Returns when to call it again.
   MonotonicTime flush_links(MonotonicTime now,
                             const std::function<void(Address, const std::string&)>& send_packet);

@@ -6,6 +6,12 @@
 #include "runtime/payload_field.h"
 
 namespace vmesh::sim {
+namespace {
+
+// Under a CpuPool, a turn handles waiting messages for as long as its other input, or this long.
+constexpr std::size_t kMinSliceOperationCount = 16;
+
+}  // namespace
 
 Process::Process(ProcessContext& context, pb::NodeInfo info)
     : context_(context),
@@ -29,6 +35,7 @@ void Process::stop() {
   ++run_number_;
   for (ThreadState& state : threads_) {
     state.deferred_tasks.clear();
+    if (state.links) state.earlier_statistics += state.links->get_statistics();
     state.links.reset();
     state.flush_time = MonotonicTime::max();
     state.receive_times.clear();
@@ -63,7 +70,29 @@ void Process::set_cpu_quota(double operations_per_second, Duration period) {
   quota_period_ = period;
 }
 
-void Process::count_operation() {
+link::LinkStatistics Process::get_link_statistics(Thread thread) const {
+  const ThreadState& state = threads_.at(static_cast<std::size_t>(thread));
+  link::LinkStatistics statistics = state.earlier_statistics;
+  if (state.links) statistics += state.links->get_statistics();
+  return statistics;
+}
+
+void Process::add_cpu_work(Thread thread, std::size_t operation_count) {
+  if (cpu_pool_ == nullptr) return;
+  cpu_pool_->count_operations(operation_count);
+  if (cpu_pool_->has_limit()) get_state(thread).unpaid_operation_count += operation_count;
+}
+
+void Process::wait_for_cpu_pool(Thread thread) {
+  ThreadState& state = get_state(thread);
+  if (state.unpaid_operation_count == 0) return;
+  pause(thread);
+  cpu_pool_->run_operations(std::exchange(state.unpaid_operation_count, 0),
+                            [this, thread] { resume(thread); });
+}
+
+void Process::count_operation(Thread thread) {
+  add_cpu_work(thread);
   ++operation_count_;
   const MonotonicTime now = get_environment().get_time();
   quota_time_ = std::max(quota_time_, now - quota_period_) + operation_cost_;
@@ -115,7 +144,7 @@ LinkEstimate Process::get_link(const NodeId& peer, Thread thread) const {
 
 void Process::execute(SendMessage& effect, Thread thread) {
   ThreadState& state = get_state(thread);
-  count_operation();
+  count_operation(thread);
   inline_payload(effect);
   Environment& environment = get_environment();
   const std::size_t size = effect.message.ByteSizeLong();
@@ -175,6 +204,7 @@ void Process::handle_packet(Process& source, const std::string& packet, Monotoni
   ThreadState& state = get_state(thread);
   if (!state.links) return;
   report_activity("packet", thread);
+  add_cpu_work(thread);
   std::vector<link::IncomingMessage> messages;
   peers_[source.address_] = &source;
   state.links->use_link(source.address_).handle_packet(packet, arrival_time, messages);
@@ -199,7 +229,10 @@ void Process::handle_message(const link::Inbox<NodeId>::Message& message, Thread
 
 void Process::flush_links(Thread thread) {
   ThreadState& state = get_state(thread);
-  while (state.links && state.pause_count == 0) {
+  const std::size_t max_operation_count =
+      2 * std::max(state.unpaid_operation_count, kMinSliceOperationCount);
+  while (state.links && state.pause_count == 0 &&
+         state.unpaid_operation_count < max_operation_count) {
     const auto message = state.links->get_inbox().pop_message(get_local_time());
     if (!message) break;
     handle_message(*message, thread);
@@ -209,6 +242,7 @@ void Process::flush_links(Thread thread) {
   const MonotonicTime time =
       state.links->flush_links(now, [this, thread](Address address, const std::string& packet) {
         Process& peer = *peers_.at(address);
+        add_cpu_work(thread);
         // Another run of the peer would lack the keys.
         context_.network.send_link_packet(
             address_, address, packet.size(),
@@ -216,6 +250,7 @@ void Process::flush_links(Thread thread) {
               if (run_number == peer.run_number_) peer.receive_packet(*this, packet, thread);
             });
       });
+  wait_for_cpu_pool(thread);
   if (std::exchange(state.flush_time, time) == time || time == MonotonicTime::max()) return;
   Task expire = [this, &state, thread, time] {
     if (state.flush_time != time) return;

@@ -70,6 +70,10 @@ class Process {
   // Like a control group: the process pauses for a `period` whenever it has used up that period's
   // share of `operations_per_second`. A rate of 0 ends the limit.
   void set_cpu_quota(double operations_per_second, Duration period);
+  // Each thread then waits for its share of `pool` after every turn. Packets count as operations.
+  void attach_cpu_pool(CpuPool& pool) { cpu_pool_ = &pool; }
+  // Includes earlier runs.
+  [[nodiscard]] link::LinkStatistics get_link_statistics(Thread thread) const;
 
  protected:
   [[nodiscard]] ProcessContext& get_context() const { return context_; }
@@ -84,7 +88,9 @@ class Process {
 
   [[nodiscard]] LinkEstimate get_link(const NodeId& peer, Thread thread = Thread::kMain) const;
 
-  void count_operation();
+  void count_operation(Thread thread = Thread::kMain);
+  // Counts operations for the CpuPool alone.
+  void add_cpu_work(Thread thread, std::size_t operation_count = 1);
   void report_activity(std::string_view cause, Thread thread = Thread::kMain) const {
     if (context_.observe_activity && thread == Thread::kMain)
       context_.observe_activity(*this, cause);
@@ -101,6 +107,8 @@ class Process {
     MonotonicTime flush_time = MonotonicTime::max();  // Of the scheduled flush_links.
     // Replaces the links' estimates on a network that carries none.
     std::map<NodeId, MonotonicTime> receive_times;
+    link::LinkStatistics earlier_statistics;
+    std::size_t unpaid_operation_count = 0;  // Of the current turn, if the CpuPool has a limit.
   };
 
   virtual void handle_start() = 0;
@@ -117,6 +125,7 @@ class Process {
   void handle_message(const link::Inbox<NodeId>::Message& message, Thread thread);
   void flush_links(Thread thread);
   void wait_for_cpu_quota();
+  void wait_for_cpu_pool(Thread thread);
 
   ProcessContext& context_;
   pb::NodeInfo info_;
@@ -129,6 +138,7 @@ class Process {
   Duration operation_cost_{};
   Duration quota_period_{};
   MonotonicTime quota_time_;  // The real time up to which the quota is used up.
+  CpuPool* cpu_pool_ = nullptr;
   bool is_throttled_ = false;
   double clock_rate_ = 1;
   MonotonicTime real_origin_;

@@ -40,10 +40,11 @@ Topology draw_topology(Random& random, Profile profile, Topology topology) {
 }  // namespace
 
 std::string_view get_profile_name(Profile profile) {
-  constexpr std::array kNames = {
-      "short_outages", "single_fault",      "flapping_link",   "permanent_loss", "double_disk_loss",
-      "chaos",         "small_disks",       "maintenance",     "degraded_link",  "second_failure",
-      "cpu_quota",     "channel_lifecycle", "channel_recovery"};
+  constexpr std::array kNames = {"short_outages",    "single_fault",     "flapping_link",
+                                 "permanent_loss",   "double_disk_loss", "chaos",
+                                 "small_disks",      "maintenance",      "degraded_link",
+                                 "second_failure",   "cpu_quota",        "channel_lifecycle",
+                                 "channel_recovery", "shared_bottleneck"};
   return kNames.at(static_cast<std::size_t>(profile));
 }
 

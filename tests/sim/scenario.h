@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,7 +27,11 @@ enum class Profile : std::uint8_t {
   kCpuQuota,          // The same.
   kChannelLifecycle,  // The same.
   kChannelRecovery,   // The same.
+  kSharedBottleneck,  // The same.
 };
+
+// The liveness checks of Profile::kSharedBottleneck.
+enum class BottleneckCheck : std::uint8_t { kMoves, kPackets, kRecovery };
 
 [[nodiscard]] std::string_view get_profile_name(Profile profile);
 
@@ -58,6 +63,9 @@ struct Scenario {
   bool loses_survivor = false;
   bool low_latency = false;
   std::size_t frame_padding_bytes = 0;
+  std::size_t segment_packet_count = 1;  // What a response with a segment adds to a PacketQueue.
+  Duration max_creation_delay{};         // Gives the segments of the channels different phases.
+  std::set<BottleneckCheck> skipped_checks;
   Duration retention = 600s;  // The setting of every node but one.
   Settings node_settings;     // Without `self` and `controllers`.
   control::ControllerSettings controller_settings;

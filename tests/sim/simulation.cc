@@ -8,6 +8,7 @@
 #include "sim/fault_injector.h"
 #include "sim/maintenance.h"
 #include "sim/second_failure.h"
+#include "sim/shared_bottleneck.h"
 #include "sim/small_disks.h"
 
 namespace vmesh::sim {
@@ -37,6 +38,7 @@ class Simulation {
   }
 
   void run() {
+    if (scenario_.profile == Profile::kSharedBottleneck) bottleneck_.observe_leases();
     start_cluster();
     switch (scenario_.profile) {
       case Profile::kShortOutages:
@@ -80,6 +82,10 @@ class Simulation {
         lifecycle_.recover_channel(workload_, auditor_);
         wait_for_full_service();
         lifecycle_.check_recovered_segments();
+        break;
+      case Profile::kSharedBottleneck:
+        bottleneck_.run_overload();
+        wait_for_full_service();
         break;
     }
     workload_.finish_sessions();
@@ -409,6 +415,7 @@ class Simulation {
   SecondFailure second_failure_{cluster_, auditor_, history_, workload_, faults_};
   ChannelLifecycle lifecycle_{cluster_, history_, faults_};
   Maintenance maintenance_{cluster_, workload_};
+  SharedBottleneck bottleneck_{cluster_, workload_, faults_};
 };
 
 }  // namespace
@@ -421,9 +428,11 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
                     : options.runs_cpu_quota         ? draw_cpu_quota_scenario
                     : options.runs_channel_lifecycle ? draw_channel_lifecycle_scenario
                     : options.runs_channel_recovery  ? draw_channel_recovery_scenario
+                    : options.runs_shared_bottleneck ? draw_shared_bottleneck_scenario
                                                      : draw_zoned_scenario;
   Scenario scenario = draw(environment.get_plan_random(), options.topology);
   scenario.low_latency = options.low_latency;
+  scenario.skipped_checks = options.skipped_checks;
   scenario.loses_survivor = options.loses_survivor;
   environment.trace(TraceLevel::kEvents, "SCENARIO", "{}", format_scenario(scenario));
   Simulation simulation(environment, scenario);

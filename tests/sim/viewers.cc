@@ -89,11 +89,9 @@ void ViewerClient::follow_redirects(NodeHost& node, const ViewerRequest& request
                                     int redirect_count, const std::shared_ptr<Acceptor>& accept) {
   send_request(node, request, [=, this, &node](const ViewerResponse& response) {
     if (!*accept) return;
-    for (NodeHost* target : cluster_.get_nodes()) {
-      if (redirect_count > 0 &&
-          response.location.starts_with("http://" + target->get_info().host() + ":")) {
-        return follow_redirects(*target, request, redirect_count - 1, accept);
-      }
+    NodeHost* target = cluster_.find_node_of_url(response.location);
+    if (target != nullptr && redirect_count > 0) {
+      return follow_redirects(*target, request, redirect_count - 1, accept);
     }
     if ((*accept)(node, response)) *accept = nullptr;
   });

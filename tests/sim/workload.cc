@@ -56,6 +56,9 @@ void Workload::create_channels() {
   for (std::size_t index = 0; index < scenario.topology.channel_count; ++index) {
     const std::string name = fmt::format("channel{}", index + 1);
     const std::string stream_key = "key-of-" + name;
+    if (scenario.max_creation_delay > 0s) {
+      environment_.run_for(scenario.max_creation_delay / scenario.topology.channel_count);
+    }
     environment_.get_random()
         .draw_element(cluster_.get_cabinets())
         .controller->send_request({.kind = control::ControlRequest::Kind::kCreateChannel,

@@ -160,6 +160,18 @@ void Process::add_transport_metrics(const net::PeerTransport& transport,
         }
         return values;
       });
+  metrics_.add_counter_family(
+      "vmesh_peer_packet_causes_total", "Packets sent to peers, by their cause.", {"cause"},
+      [&transport, read_other] {
+        const Statistics statistics = transport.get_statistics();
+        const Statistics other = read_other ? read_other() : Statistics();
+        Metrics::Family values;
+        for (std::size_t cause = 0; cause < link::kPacketCauseNames.size(); ++cause) {
+          values[{std::string(link::kPacketCauseNames.at(cause))}] = static_cast<double>(
+              statistics.sent_packet_counts.at(cause) + other.sent_packet_counts.at(cause));
+        }
+        return values;
+      });
   metrics_.add_counter("vmesh_peer_lost_packets_total", "Packets of messages that peers missed.",
                        create_reader(&Statistics::lost_packet_count));
   metrics_.add_counter("vmesh_peer_handshakes_total", "Completed handshakes with peers.",

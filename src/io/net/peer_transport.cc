@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <map>
+#include <numeric>
 #include <set>
 #include <unordered_map>
 
@@ -132,7 +133,9 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
 
   [[nodiscard]] PeerStatistics get_statistics() const {
     PeerStatistics statistics = statistics_;
-    statistics.sent_packet_count = link_group_.statistics.sent_packet_count;
+    statistics.sent_packet_counts = link_group_.statistics.sent_packet_counts;
+    statistics.sent_packet_count =
+        std::reduce(statistics.sent_packet_counts.begin(), statistics.sent_packet_counts.end());
     statistics.lost_packet_count = link_group_.statistics.lost_packet_count;
     statistics.dropped_message_count += link_group_.statistics.dropped_message_count;
     statistics.connection_count = associations_.get_association_count();

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "link/link_statistics.h"
 #include "net/message_kind.h"
 #include "net/revocation_bootstrap.h"
 #include "net/traffic_class.h"
@@ -41,6 +42,7 @@ struct PeerStatistics {
   std::uint64_t sent_bytes = 0;
   std::uint64_t received_bytes = 0;
   std::uint64_t sent_packet_count = 0;
+  link::PacketCounts sent_packet_counts{};
   std::uint64_t lost_packet_count = 0;
   std::uint64_t dropped_message_count = 0;  // Unknown peer, oversized, full queue or stale.
   std::uint64_t rejected_input_count = 0;   // Malformed, unauthenticated or unauthorized.

@@ -157,6 +157,10 @@ void LaneSender::write_shards(PacketDraft& draft, double loss_ratio) {
         return;
       }
       message->last_packet_number = draft.number;
+      const bool is_surplus =
+          count_shards(block.acked_mask | block.in_flight_mask) >= layout.data_count;
+      const PacketCause cause = block.has_loss ? PacketCause::kRepair : PacketCause::kShard;
+      draft.cause = std::min(draft.cause, is_surplus ? PacketCause::kParity : cause);
       block.pending_mask &= ~to_bit(index);
       block.in_flight_mask |= to_bit(index);
       draft.shards.push_back(
@@ -307,6 +311,7 @@ void LaneSender::handle_loss(const ShardId& shard) {
   Block* block = find_block(shard);
   if (block == nullptr) return;
   block->in_flight_mask &= ~to_bit(shard.shard_index);
+  block->has_loss = true;
   Message& message = window_[shard.number - floor_];
   const BlockLayout layout(message.content.get_size(), shard.block_index, shard.is_wide);
   if (!block->is_scheduled &&

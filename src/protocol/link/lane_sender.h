@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "core/ids.h"
+#include "link/link_statistics.h"
 #include "link/message.h"
 #include "link/packet.h"
 
@@ -35,6 +36,7 @@ struct PacketDraft {
   ShardIds shards;
   // Of the largest message with Urgency::kAwaited that has a shard in the packet.
   std::optional<std::size_t> awaited_message_size;
+  PacketCause cause = PacketCause::kAck;  // The first that applies to one of `shards`.
 };
 
 // Queues the messages of one reliable lane, and selects the shards to send: first those of
@@ -80,6 +82,7 @@ class LaneSender {
     std::uint64_t acked_mask = 0;
     std::uint64_t in_flight_mask = 0;
     std::uint64_t pending_mask = 0;
+    bool has_loss = false;
     bool is_scheduled = false;
     bool is_complete = false;
     bool is_wide = false;       // Once it is false, it stays so.

@@ -144,6 +144,8 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
   SentPacket sent{.send_time = now, .has_levels = !has_delivered_levels_};
   if (sent.has_levels) append_levels(packet, group_.levels);
   const std::size_t empty_size = packet.size();
+  const std::size_t datagram_count = datagrams_.size();
+  PacketCause cause = PacketCause::kAck;
   // A datagram goes first, unless it might share the last of a few packets.
   const bool defers_datagrams = !datagrams_.empty() &&
                                 get_unsent_bytes() <= kMaxDatagramDeferral * kShardSize &&
@@ -158,11 +160,14 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
     PacketDraft draft{packet, group_.shard_buffer, max_size, loss_detector_.get_next_number(),
                       uses_wide_shards};
     sent.urgency = write_shards(draft, now);
+    cause = draft.cause;
     sent.shards = std::move(draft.shards);
     if (!sent.shards.empty()) path_mtu_.record_shard_packet();
   }
   if (defers_datagrams) write_datagrams(packet);
+  if (datagrams_.size() < datagram_count) cause = std::min(cause, PacketCause::kDatagram);
   if (get_probe_time() <= now && packet.size() <= kBasePacketSize) {
+    cause = std::min(cause, PacketCause::kProbe);
     last_probe_time_ = now;
     reserved_probe_time_ = group_.probe_time =
         std::clamp(group_.probe_time, now, now + kMaxProbeReservation) + kProbeSpacing;
@@ -175,6 +180,7 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
       return false;
     }
     pad_packet(packet, *probe_size);
+    cause = PacketCause::kProbe;
   }
   if (ack_tracker_.has_new_packet()) {
     ack_tracker_.write_ack(packet, max_size,
@@ -184,7 +190,7 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
   sent.size = static_cast<std::uint16_t>(packet.size());
   if (!sent.shards.empty()) rate_controller_.record_transmission(packet.size(), now);
   loss_detector_.record_packet(std::move(sent));
-  ++group_.statistics.sent_packet_count;
+  ++group_.statistics.sent_packet_counts[static_cast<std::size_t>(cause)];
   return true;
 }
 

@@ -13,18 +13,13 @@
 #include "link/lane_receiver.h"
 #include "link/lane_sender.h"
 #include "link/link_estimator.h"
+#include "link/link_statistics.h"
 #include "link/loss_detector.h"
 #include "link/path_mtu.h"
 #include "link/processing_delay.h"
 #include "link/rate_controller.h"
 
 namespace vmesh::link {
-
-struct LinkStatistics {
-  std::uint64_t sent_packet_count = 0;
-  std::uint64_t lost_packet_count = 0;      // Of those with shards.
-  std::uint64_t dropped_message_count = 0;  // For a full queue, their age or a silent peer.
-};
 
 // What the links of one process share. Outlives them.
 struct LinkGroup {
