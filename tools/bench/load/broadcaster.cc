@@ -12,6 +12,7 @@ enum MessageType : int { kHello = 1, kReady, kFrame, kAck, kEnd, kError, kKeepal
 constexpr Seconds kSilenceTimeout = 0.6;
 constexpr Seconds kReadyTimeout = 2;
 constexpr Seconds kRetryDelay = 0.02;
+constexpr Seconds kMinRestartDelay = 1;  // After a refused start.
 // HELLO precedes the first frame by this much, so that READY does not delay it.
 constexpr Seconds kHelloLead = 0.1;
 constexpr Seconds kFlowControlInterval = 0.002;
@@ -203,20 +204,30 @@ void Broadcaster::handle_error(std::string_view body) {
   json error = json::parse(body, nullptr, false);
   if (!error.is_object()) error = {{"code", "malformed_error"}, {"retryable", true}};
   record_event("error", {{"error", error}});
+  // Without a READY no frame was sent, so the refused session leaves nothing to resume.
+  if (error["code"] == "overloaded" && session_->sent_count == 0 &&
+      session_->channel->restarts_after_refusal) {
+    finish_session("refused");
+    return restart_session(context_.loop.draw_uniform(kMinRestartDelay, 2 * kMinRestartDelay));
+  }
   if (error["retryable"] == true) return handle_close();
   if (error["next_frame_index"].is_number_unsigned()) {
     handle_acknowledgement(error["next_frame_index"]);
   }
-  const BroadcastPlan schedule = session_->schedule;
+  const BroadcastPlan& schedule = session_->schedule;
   const bool is_closed = error["code"] == "session_closed";
   // The echo of END may have been lost.
   if (is_closed && acknowledged_count_ == schedule.frame_count) return finish_session("ended");
   finish_session(is_closed ? "closed" : "rejected");
+  if (is_closed && schedule.ending != "fenced") restart_session(0);
+}
 
-  const Seconds start_time = context_.loop.get_time() + kHelloLead;
+void Broadcaster::restart_session(Seconds delay) {
+  const BroadcastPlan schedule = session_->schedule;
+  const Seconds start_time = context_.loop.get_time() + delay + kHelloLead;
   const double frame_count = (session_->get_send_time(schedule.frame_count) - start_time) *
                              static_cast<double>(session_->channel->fps);
-  if (!is_closed || schedule.ending == "fenced" || frame_count < 1) return;
+  if (frame_count < 1) return;
   start_session(*session_->channel, {context_.loop.get_random()() >> 12, start_time,
                                      static_cast<std::uint64_t>(frame_count), schedule.ending});
 }

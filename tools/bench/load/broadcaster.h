@@ -25,6 +25,8 @@ class Broadcaster : private Connection::Listener {
   enum class State : std::uint8_t { kDisconnected, kAwaitingReady, kSending, kAwaitingEnd };
 
   void start_session(const ChannelPlan& channel, const BroadcastPlan& broadcast);
+  // Starts another session after `delay`, which lasts until the scheduled end of this one.
+  void restart_session(Seconds delay);
   void handle_timer();
   void connect();
   void disconnect(std::string_view cause, Seconds retry_time);

@@ -100,6 +100,7 @@ void Connection::open(const Endpoint& endpoint) {
       errno == EADDRNOTAVAIL) {
     throw std::system_error(errno, std::system_category(), "connect to " + endpoint.host);
   }
+  has_received_ = false;
   if (endpoint.uses_tls) tls_.emplace();
   established_time_ = kNever;
   unanswered_host_ = endpoint.host;
@@ -180,6 +181,7 @@ void Connection::receive() {
     update_events();
   }
   const std::string_view data(buffer.data(), static_cast<std::size_t>(size));
+  has_received_ = true;
   tls_ ? decrypt_data(data) : listener_.handle_data(data);
 }
 

@@ -45,6 +45,8 @@ class Connection : private EventHandler {
   [[nodiscard]] bool is_open() const { return descriptor_ >= 0; }
   // When the kernel received the data of the current handle_data, however late this process runs.
   [[nodiscard]] Seconds get_arrival_time() const { return arrival_time_; }
+  // True if the peer has sent any byte since the last open.
+  [[nodiscard]] bool has_received() const { return has_received_; }
   // When the TCP handshake was seen to be complete, or kNever.
   [[nodiscard]] Seconds get_established_time() const { return established_time_; }
   [[nodiscard]] std::size_t get_unsent_size() const {
@@ -65,6 +67,7 @@ class Connection : private EventHandler {
   Timer throttle_timer_;  // Pending while the receive rate limit suspends reads.
   Seconds arrival_time_ = 0;
   Seconds established_time_ = kNever;
+  bool has_received_ = false;
   int descriptor_ = -1;
   int abandoned_descriptor_ = -1;
   std::uint32_t events_ = 0;

@@ -10,6 +10,7 @@ namespace vmesh::bench {
 using nlohmann::json;
 
 std::string get_error_code(const HttpResponse& response) {
+  if (response.is_closed_in_handshake) return "closed_in_handshake";
   const json body = json::parse(response.body, nullptr, false);
   return body.contains("code") && body["code"].is_string() ? body["code"].get<std::string>() : "";
 }
@@ -18,8 +19,14 @@ History::History(EventLoop& loop, const Plan& plan)
     : loop_(loop),
       plan_(plan),
       writer_(plan.history_path, plan.traffic_path),
-      interval_timer_(loop, [this] { write_interval(); }) {
+      interval_timer_(loop, [this] { write_interval(); }),
+      overload_timer_(loop, [this] {
+        write_histograms();
+        write_record("early_summary", {{"lateness_us", loop_.get_lateness().get_buckets()},
+                                       {"has_viewers", !plan_.audiences.empty()}});
+      }) {
   interval_timer_.schedule_at(1);
+  if (plan.overload_start_s > 0) overload_timer_.schedule_at(plan.overload_start_s);
 }
 
 void History::write_record(std::string_view type, json fields) {
@@ -32,6 +39,18 @@ Stream& History::get_stream(const std::string& channel, std::string_view renditi
   Stream& stream = streams_[{channel, std::string(rendition)}];
   if (stream.channel.empty()) stream = {.channel = channel, .rendition = std::string(rendition)};
   return stream;
+}
+
+Stream& History::get_answering_stream(Stream& requested, const HttpResponse& response) {
+  const std::string_view name = response.url.get_directory_name();
+  if (name == requested.rendition) return requested;
+  if (get_base_name(name) == get_base_name(requested.rendition)) {
+    return get_stream(requested.channel, name);
+  }
+  record_failure(
+      "any", "playlist", requested, -1,
+      {.status = kStatusMalformed, .url = response.url, .start_time = response.start_time});
+  return requested;
 }
 
 std::shared_ptr<const MediaPlaylist> History::record_playlist(Stream& stream,
@@ -213,17 +232,21 @@ void History::end_measurement() {
   final_lateness_ = loop_.get_lateness();
 }
 
-void History::finish() {
-  write_failures();
-  for (const auto& [key, histogram] : startups_) {
+void History::write_histograms() {
+  for (const auto& [key, histogram] : std::exchange(startups_, {})) {
     write_record("startup", {{"group", key.first},
                              {"is_admitted", key.second},
                              {"histogram_us", histogram.get_buckets()}});
   }
-  for (const auto& [request, histogram] : response_times_) {
+  for (const auto& [request, histogram] : std::exchange(response_times_, {})) {
     write_record("response_times",
                  {{"request", request}, {"histogram_us", histogram.get_buckets()}});
   }
+}
+
+void History::finish() {
+  write_failures();
+  write_histograms();
   write_record("summary", {{"lateness_us", final_lateness_.value().get_buckets()},
                            {"has_viewers", !plan_.audiences.empty()}});
   writer_.close();

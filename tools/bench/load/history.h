@@ -13,7 +13,7 @@
 
 namespace vmesh::bench {
 
-// Returns the `code` of a JSON error body, or an empty string.
+// Returns the `code` of a JSON error body, "closed_in_handshake", or an empty string.
 [[nodiscard]] std::string get_error_code(const HttpResponse& response);
 
 // Its requests only complete the verification, so their failures declare no overload.
@@ -29,9 +29,16 @@ struct Experience {
   Seconds stalled_s = 0;
   double played_bits = 0;
   double preferred_bits = 0;
+  std::uint64_t served_join_count = 0;
+  std::uint64_t late_join_count = 0;  // Of those, the ones that took over 2 s.
+  std::uint64_t fetch_count = 0;      // Of segments and parts.
+  // The sum of each fetch's bitrate over the preferred one, in percent.
+  std::uint64_t fetched_bitrate_pct = 0;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Experience, viewer_count, session_count, refused_session_count,
-                                   requested_s, played_s, stalled_s, played_bits, preferred_bits)
+                                   requested_s, played_s, stalled_s, played_bits, preferred_bits,
+                                   served_join_count, late_join_count, fetch_count,
+                                   fetched_bitrate_pct)
 
 // A rendition under one of its names, and the distinct observations already written for it.
 struct Stream {
@@ -55,8 +62,12 @@ class History {
 
   // The reference stays valid for the life of the history.
   Stream& get_stream(const std::string& channel, std::string_view rendition);
+  // Returns the stream that answered a request for the playlist of `requested`. A shed rendition
+  // that has returned under a new name redirects there.
+  Stream& get_answering_stream(Stream& requested, const HttpResponse& response);
   // Returns the playlist of a 200 response, or null after recording that it is malformed.
-  // `previous` is the last playlist that the same client received for `stream`, if any.
+  // `previous` is the last playlist that the same client received for `stream`, or for the name
+  // that redirects to it, if any.
   std::shared_ptr<const MediaPlaylist> record_playlist(Stream& stream, const HttpResponse& response,
                                                        const MediaPlaylist* previous);
   // Returns true if this process has not seen this body for `sequence` before.
@@ -93,11 +104,13 @@ class History {
   void count_bytes(const Stream& stream, const HttpResponse& response);
   void write_failures();
   void write_interval();
+  void write_histograms();
 
   EventLoop& loop_;
   const Plan& plan_;
   FileWriter writer_;
   Timer interval_timer_;
+  Timer overload_timer_;
   std::map<std::pair<std::string, std::string>, Stream> streams_;
   std::map<FailureKey, FailureSummary> failures_;
   std::map<std::string, Experience> experiences_;

@@ -109,6 +109,7 @@ void HttpClient::handle_close() {
   if (!handler_) return;
   // The server may close an idle connection just as a request is sent.
   if (is_connection_reused_ && !has_response_started_) return send_request();
+  response_.is_closed_in_handshake = connected_endpoint_.uses_tls && !connection_.has_received();
   finish(kStatusClosed);
 }
 

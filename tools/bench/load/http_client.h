@@ -26,7 +26,8 @@ struct HttpRequest {
 
 struct HttpResponse {
   int status = kStatusClosed;
-  Url url;  // After redirects.
+  bool is_closed_in_handshake = false;  // The server closed before it sent any TLS message.
+  Url url;                              // After redirects.
   std::string body;
   std::uint64_t body_hash = 0;  // XXH3.
   std::uint64_t body_size = 0;

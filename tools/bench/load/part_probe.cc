@@ -42,6 +42,10 @@ void PartProbe::send_next_request() {
 
 void PartProbe::handle_playlist(const HttpResponse& response) {
   if (response.status != 200) return change_node(response);
+  // After a redirect, the segment probe soon leads to the new name.
+  if (&context_.history.get_answering_stream(*stream_, response) != stream_) {
+    return change_node(response);
+  }
   playlist_ = context_.history.record_playlist(*stream_, response, playlist_.get());
   retry_timer_.schedule_after(playlist_ && !playlist_->has_ended ? 0 : kSegmentDuration);
 }

@@ -37,6 +37,8 @@ struct ChannelPlan {
   std::uint64_t fps = 0;
   double keyframe_ratio = 1;
   bool replaces_frames = false;
+  bool restarts_after_refusal = false;
+  bool is_on_demand = false;
   bool is_watched = true;
   bool is_probed = true;
   bool low_latency = false;
@@ -47,9 +49,9 @@ struct ChannelPlan {
   std::vector<std::array<Seconds, 2>> on_air;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChannelPlan, name, stream_key, source_address, fps,
-                                   keyframe_ratio, replaces_frames, is_watched, is_probed,
-                                   low_latency, retention_s, rendition_names, bitrates_bps,
-                                   broadcasts, on_air)
+                                   keyframe_ratio, replaces_frames, restarts_after_refusal,
+                                   is_on_demand, is_watched, is_probed, low_latency, retention_s,
+                                   rendition_names, bitrates_bps, broadcasts, on_air)
 
 // Returns the send time of the frame that ends `end_offset` after the start of segment 0. Only a
 // channel's first broadcast follows from the plan.
@@ -107,6 +109,7 @@ struct Plan {
   double start_monotonic_s = 0;
   Seconds duration_s = 0;  // Viewers leave by then.
   Seconds end_s = 0;
+  Seconds overload_start_s = 0;  // If positive, the histograms are also written up to then.
   double zipf_exponent = 0;
   Seconds join_interval_s = 0;    // Between the joins of a channel's probes.
   Seconds sample_interval_s = 0;  // Between their requests for a retained segment.
@@ -123,9 +126,10 @@ struct Plan {
   std::vector<AudiencePlan> audiences;
   std::vector<ClientFaultPlan> faults;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, start_monotonic_s, duration_s, end_s, zipf_exponent,
-                                   join_interval_s, sample_interval_s, history_path, traffic_path,
-                                   source_address, nodes, local_nodes, local_join_fraction,
-                                   probe_nodes, channels, viewer_groups, audiences, faults)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, start_monotonic_s, duration_s, end_s,
+                                   overload_start_s, zipf_exponent, join_interval_s,
+                                   sample_interval_s, history_path, traffic_path, source_address,
+                                   nodes, local_nodes, local_join_fraction, probe_nodes, channels,
+                                   viewer_groups, audiences, faults)
 
 }  // namespace vmesh::bench

@@ -45,15 +45,21 @@ Probe::Probe(const Context& context, Verifier& verifier, const ChannelPlan& chan
       listing_client_(context.loop, context.plan.source_address),
       listing_timer_(context.loop, [this] { poll_listing(); }),
       gap_fetcher_(context, query_, std::bind_front(&Probe::record_arrival, this)) {
+  if (is_source_ || !channel.is_on_demand) start_fetching();
+}
+
+void Probe::start_fetching() {
+  has_started_ = true;
   listing_timer_.schedule_after(kListingInterval);
   start_requester(requesters_[0], {});
   return_to_probe_node(requesters_[0]);
-  requesters_[0].retry_timer.schedule_at(channel.broadcasts.front().start_s + 1);
+  requesters_[0].retry_timer.schedule_at(channel_.broadcasts.front().start_s + 1);
   hedge_timer_.schedule_at(get_due_time() + kHedgeDelay);
 }
 
 void Probe::handle_offer(std::string_view name, const std::string& query) {
   query_ = query;
+  if (!has_started_) start_fetching();
   // A lagging node may offer an earlier name.
   if (!is_later_name(name, stream_->rendition)) return;
   if (next_sequence_ >= 0) {
@@ -120,8 +126,13 @@ void Probe::handle_playlist(Requester& requester, const HttpResponse& response, 
     if (get_error_code(response) == "rendition_shed") shed_endpoint_ = response.url.endpoint;
     return handle_failure(requester, "playlist", response);
   }
-  const auto playlist = context_.history.record_playlist(*stream_, response,
-                                                         is_successor ? playlist_.get() : nullptr);
+  Stream& stream = context_.history.get_answering_stream(*stream_, response);
+  const auto playlist =
+      context_.history.record_playlist(stream, response, is_successor ? playlist_.get() : nullptr);
+  if (&stream != stream_) {
+    requester.retry_timer.schedule_after(0.02);
+    return handle_offer(stream.rendition, query_);
+  }
   if (playlist && (!playlist_ || playlist->get_end_sequence() > playlist_->get_end_sequence())) {
     playlist_ = playlist;
   }
@@ -232,16 +243,17 @@ void Probe::poll_listing() {
   if (const auto endpoint = std::exchange(shed_endpoint_, {})) return poll_next_name(*endpoint);
   if (!is_source_ || !has_listed_segment() || !is_behind())
     return listing_timer_.schedule_after(kListingInterval);
-  listing_client_.fetch({.url = get_playlist_url(*newest_requester_), .timeout = kListingTimeout},
-                        [this](HttpResponse& response) {
-                          if (response.status == 200) {
-                            context_.history.record_playlist(*stream_, response, nullptr);
-                          } else {
-                            context_.history.record_failure("probe", "playlist", *stream_, -1,
-                                                            response);
-                          }
-                          listing_timer_.schedule_after(kListingInterval);
-                        });
+  listing_client_.fetch(
+      {.url = get_playlist_url(*newest_requester_), .timeout = kListingTimeout},
+      [this](HttpResponse& response) {
+        if (response.status == 200) {
+          context_.history.record_playlist(
+              context_.history.get_answering_stream(*stream_, response), response, nullptr);
+        } else {
+          context_.history.record_failure("probe", "playlist", *stream_, -1, response);
+        }
+        listing_timer_.schedule_after(kListingInterval);
+      });
 }
 
 // A rendition may return for so short a time that viewers are offered its new name, but the

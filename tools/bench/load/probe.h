@@ -55,6 +55,8 @@ class Probe {
     int failure_count = 0;
   };
 
+  // A transcoded rendition of an on-demand channel is fetched only once a join has listed it.
+  void start_fetching();
   void start_requester(Requester& requester, const std::string& avoided_host);
   void return_to_probe_node(Requester& requester) const;
   void request_playlist(Requester& requester);
@@ -85,6 +87,7 @@ class Probe {
   std::array<Requester, 2> requesters_;
   Requester* newest_requester_;
   Timer hedge_timer_;
+  bool has_started_ = false;
   HttpClient listing_client_;
   Timer listing_timer_;
   GapFetcher gap_fetcher_;

@@ -43,4 +43,11 @@ std::string_view Url::get_directory_name() const {
   return directory.substr(directory.rfind('/') + 1);
 }
 
+Url Url::replace_directory_name(std::string_view name) const {
+  const std::size_t size = get_directory_name().size();
+  Url url = *this;
+  url.path.replace(path.rfind('/') - size, size, name);
+  return url;
+}
+
 }  // namespace vmesh::bench

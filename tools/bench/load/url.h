@@ -20,6 +20,7 @@ struct Url {
   [[nodiscard]] Url add_blocking_part(std::int64_t sequence, std::int64_t index) const;
   // Returns the last directory of the path, which names the rendition of a playlist.
   [[nodiscard]] std::string_view get_directory_name() const;
+  [[nodiscard]] Url replace_directory_name(std::string_view name) const;
 };
 
 }  // namespace vmesh::bench

@@ -13,6 +13,7 @@ constexpr Seconds kMaxWarmup = 10;
 constexpr Seconds kMaxRewind = 590;
 // How often a viewer looks for the return of its preferred rendition.
 constexpr Seconds kRejoinInterval = 5;
+constexpr Seconds kJoinLimit = 2;
 constexpr int kFastSegmentsBeforeStepUp = 3;
 
 std::int64_t count_segments(Seconds duration) {
@@ -167,6 +168,9 @@ void Viewer::request_join() {
 void Viewer::handle_join(const HttpResponse& response) {
   record_response_time("join", response.status, response.start_time);
   if (response.status != 200) return handle_failure("join", response);
+  Experience& experience = context_.history.get_experience(group_.group);
+  ++experience.served_join_count;
+  if (context_.loop.get_time() > response.start_time + kJoinLimit) ++experience.late_join_count;
   const std::vector<RenditionState> previous =
       std::exchange(renditions_, std::vector<RenditionState>(renditions_.size()));
   variants_.clear();
@@ -245,8 +249,10 @@ void Viewer::record_response_time(const std::string& request, int status, Second
 void Viewer::handle_playlist(const HttpResponse& response) {
   if (response.status != 200) return handle_failure("playlist", response);
   RenditionState& state = renditions_[rendition_index_];
-  auto playlist = context_.history.record_playlist(*state.stream, response, state.playlist.get());
+  Stream& stream = context_.history.get_answering_stream(*state.stream, response);
+  auto playlist = context_.history.record_playlist(stream, response, state.playlist.get());
   if (!playlist) return continue_at(context_.loop.get_time() + kSegmentDuration / 2);
+  if (std::exchange(state.stream, &stream) != &stream) state.playlist = nullptr;
   const std::int64_t end_sequence = playlist->get_end_sequence();
   const bool has_advanced =
       !state.playlist || playlist->get_end_part() > state.playlist->get_end_part();
@@ -277,7 +283,7 @@ void Viewer::handle_playlist(const HttpResponse& response) {
 
 void Viewer::request_segment() {
   const MediaPlaylist& playlist = *renditions_[rendition_index_].playlist;
-  client_.fetch({.url = playlist.get_segment_url(select_variant().url, next_sequence_),
+  client_.fetch({.url = playlist.get_segment_url(select_base_url(), next_sequence_),
                  .keeps_body = false,
                  .timeout = get_timeout()},
                 [this](HttpResponse& response) { handle_segment(response); });
@@ -307,7 +313,7 @@ bool Viewer::request_part(const MediaPlaylist& playlist) {
       (next_part_index_ == 0 && next_sequence_ < playlist.get_end_sequence())) {
     return false;
   }
-  client_.fetch({.url = select_variant().url.resolve_reference(part->second.uri),
+  client_.fetch({.url = select_base_url().resolve_reference(part->second.uri),
                  .keeps_body = false,
                  .timeout = get_timeout()},
                 std::bind_front(&Viewer::handle_part, this, part->second.duration));
@@ -331,6 +337,10 @@ void Viewer::handle_part(Seconds duration, const HttpResponse& response) {
 
 void Viewer::add_to_playback(Seconds duration) {
   failure_count_ = 0;
+  Experience& experience = context_.history.get_experience(group_.group);
+  ++experience.fetch_count;
+  experience.fetched_bitrate_pct +=
+      100 * channel_->bitrates_bps[rendition_index_] / channel_->bitrates_bps[preferred_index_];
   const Seconds skipped = std::min(duration, preroll_);
   preroll_ -= skipped;
   if (duration <= skipped) return;
@@ -437,6 +447,11 @@ const Variant& Viewer::select_variant() {
         std::ranges::count(variants_, rendition_index_, &Variant::rendition_index)));
   }
   return get_variant(rendition_index_);
+}
+
+Url Viewer::select_base_url() {
+  return select_variant().url.replace_directory_name(
+      renditions_[rendition_index_].stream->rendition);
 }
 
 const Variant& Viewer::get_variant(std::size_t index) const {

@@ -58,6 +58,8 @@ class Viewer {
   // `index` itself.
   void select_rendition(std::size_t index);
   [[nodiscard]] const Variant& select_variant();
+  // Returns the URL against which the playlist's URIs resolve, which is that after a redirect.
+  [[nodiscard]] Url select_base_url();
   // Returns the variant that the last request for rendition `index` used. Requires that it is
   // offered.
   [[nodiscard]] const Variant& get_variant(std::size_t index) const;

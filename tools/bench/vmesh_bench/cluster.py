@@ -16,6 +16,7 @@ from .schedule import Channel
 DEFAULT_ADMIN_PORT = 9090
 CREATE_TIMEOUT_S = 60
 CREATE_CONCURRENCY = 16
+CHANNEL_DEFAULTS = {"priority": "normal", "transcoding": "always", "transcode_min_viewers": 1}
 
 
 def load_credentials(directory: Path) -> ssl.SSLContext:
@@ -140,6 +141,9 @@ class Cluster:
             request["low_latency"] = True
         if group["retention_s"]:
             request["retention_s"] = group["retention_s"]
+        for key, default in CHANNEL_DEFAULTS.items():
+            if group[key] != default:
+                request[key] = group[key]
         return self.request_channel(request)
 
     def request_channel(self, request: Json) -> str:

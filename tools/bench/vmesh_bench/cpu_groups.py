@@ -10,12 +10,30 @@ MIN_QUOTA_US = 1000
 
 
 class CpuGroups:
-    """One group per process id. Raises OSError where control groups are not writable."""
+    """One group per process id, or for several. Raises OSError where groups are not writable."""
 
     def __init__(self) -> None:
         self._is_version_1 = Path("/sys/fs/cgroup/cpu/cpu.cfs_quota_us").exists()
         mount = Path("/sys/fs/cgroup/cpu" if self._is_version_1 else "/sys/fs/cgroup")
         self._root = mount / f"vmesh-bench-{os.getpid()}"
+        self._shared_names: dict[str, str] = {}  # By process id.
+
+    def share_limit(self, name: str, process_ids: list[str], cores: float) -> None:
+        """From their next add_process, `process_ids` share `cores`, and have no own limit."""
+        self._shared_names |= dict.fromkeys(process_ids, name)
+        self.set_limit(name, cores)
+
+    def limit_thread(self, pid: int, thread_name: str, cores: float) -> None:
+        """Move the threads of `pid` with `thread_name` to a group of their own."""
+        if not self._is_version_1:
+            raise OSError("a limit for one thread needs control groups of version 1")
+        threads = Path(f"/proc/{pid}/task").iterdir()
+        matches = [item for item in threads if (item / "comm").read_text().strip() == thread_name]
+        if not matches:
+            raise OSError(f"pid={pid} has no thread {thread_name}")
+        self.set_limit(f"{pid}-{thread_name}", cores)
+        for thread in matches:
+            (self._root / f"{pid}-{thread_name}" / "tasks").write_text(thread.name)
 
     def set_limit(self, process_id: str, cores: float | None) -> None:
         if not self._root.exists():
@@ -39,8 +57,9 @@ class CpuGroups:
 
     def add_process(self, process_id: str, pid: int) -> None:
         """Does nothing unless set_limit created the group."""
-        if (self._root / process_id / "cgroup.procs").exists():
-            (self._root / process_id / "cgroup.procs").write_text(str(pid))
+        path = self._root / self._shared_names.get(process_id, process_id) / "cgroup.procs"
+        if path.exists():
+            path.write_text(str(pid))
 
     def remove_all(self) -> None:
         """Requires that the processes have exited."""

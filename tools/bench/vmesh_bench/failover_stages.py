@@ -97,7 +97,7 @@ class StageSplitter:
 
 def list_samples(timeline: Timeline, splitter: StageSplitter) -> Iterator[Json]:
     """Yield the samples of failover_delay_p99_ms."""
-    for fault in timeline.faults:
+    for fault in timeline.measured_faults:
         if fault.record["liveness"] != "bounded":
             continue
         for rendition in sorted(fault.affected_renditions | fault.relayed_renditions):

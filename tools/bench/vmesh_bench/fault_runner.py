@@ -52,6 +52,8 @@ class FaultRunner:
                 elif target["role"] == "same_as":
                     targets = self._get_referenced_targets(target["ref"])
                 elif index == 0 or target["role"] == "each":
+                    if target["avoids_earlier_targets"]:
+                        used.update(*list(self._targets.values()))
                     targets = self._resolver.resolve_target(
                         f"{fault['id']}#{index}", target, scheduled.channel, generator, used
                     )

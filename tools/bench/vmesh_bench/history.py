@@ -12,10 +12,12 @@ from pathlib import Path
 
 from .common import CLOCK_TOLERANCE_S, STOPPING_KINDS, BenchError, Json, read_json
 from .node_logs import read_log_records
-from .scenario import load_scenario
+from .scenario import get_overload_start, load_scenario
 
 # (channel, rendition name as in URLs, sequence)
 SegmentKey = tuple[str, str, int]
+
+IDLE_CODE = "rendition_idle"
 
 
 def get_segment_key(record: Json) -> SegmentKey:
@@ -45,6 +47,10 @@ class History:
         self.run: Json = runs[0] if runs else {"processes": [], "channels": []}
         self.processes: dict[str, Json] = {item["id"]: item for item in self.run["processes"]}
         self.channels: dict[str, Json] = {item["name"]: item for item in self.run["channels"]}
+        # Clients cannot tell the two apart, so this code declares no overload on such a channel.
+        for item in self["failure"]:
+            if item["code"] == "rendition_shed" and self.is_on_demand(item["channel"]):
+                item["code"] = IDLE_CODE if item["request"] == "playlist" else item["code"]
 
     def __getitem__(self, record_type: str) -> list[Json]:
         return self._records[record_type]
@@ -55,6 +61,15 @@ class History:
         for items in self._records.values():
             items.sort(key=itemgetter("time_s"))
         self._first_times.clear()
+
+    def list_measured(self, record_type: str) -> list[Json]:
+        """Return the records of the part of the run before the scenario's `overload`."""
+        # A generator writes the histograms of that part when its timer for the start fires.
+        end_s = get_overload_start(self.scenario) + (0.5 if record_type == "interval" else 5)
+        return [item for item in self[record_type] if item["time_s"] < end_s]
+
+    def is_on_demand(self, channel: str) -> bool:
+        return self.channels.get(channel, {}).get("transcoding") == "on_demand"
 
     def get_cabinet(self, process_id: str) -> str:
         return str(self.processes.get(process_id, {}).get("cabinet"))

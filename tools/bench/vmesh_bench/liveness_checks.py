@@ -137,6 +137,8 @@ def check_sessions(timeline: Timeline) -> Violations:
         acknowledged_s = session["start_s"] + session["acknowledged_count"] / fps
         wait_s = timeline.measure_wait(channel, acknowledged_s, time_s)
         starts_s = [item["start_s"] for item in timeline.sessions[channel]]
+        if outcome == "refused":
+            continue
         is_replaced = any(session["start_s"] < start_s <= time_s + 0.1 for start_s in starts_s)
         if outcome == "vanished" and session["ending"] == "fenced":
             if timeline.get_liveness_start(channel, time_s - MAX_RECOVERY_S, time_s) < time_s - 1:
@@ -161,18 +163,38 @@ def check_retention(timeline: Timeline) -> Violations:
             yield Violation("P3", start_s, f"{name}: 4 s of retries ended with {item['status']}")
 
 
+def index_impaired_hosts(timeline: Timeline) -> dict[str, IntervalSet]:
+    """Map each host to the times in which a fault excuses it from answering."""
+    intervals: dict[str, list[tuple[float, float]]] = defaultdict(list)
+    for fault in timeline.faults:
+        for host in {timeline.history.processes[target]["host"] for target in fault.targets}:
+            intervals[host].append((fault.onset_s, fault.end_s + FAULT_WINDOW_S))
+    return defaultdict(lambda: IntervalSet([]), {k: IntervalSet(v) for k, v in intervals.items()})
+
+
+def is_handshake_refusal(scenario: Json, failure: Json) -> bool:
+    """P10's limit: past its budget of handshakes, a node closes a connection before that."""
+    overload = scenario["overload"]
+    return bool(
+        overload
+        and overload["allows_closed_handshakes"]
+        and failure["code"] == "closed_in_handshake"
+        and failure["duration_s"] <= JOIN_LIMIT_S
+        and overload["start_s"] <= failure["time_s"] <= overload["end_s"] + OVERLOAD_RETURN_S
+    )
+
+
 def check_joins(timeline: Timeline) -> Violations:
     """P10: a join gets service, or 503 with Retry-After, within 2 s."""
     history = timeline.history
-    impaired: dict[str, list[tuple[float, float]]] = defaultdict(list)
-    for fault in timeline.faults:
-        for target in fault.targets:
-            impaired[history.processes[target]["host"]].append((fault.onset_s, fault.end_s + 10))
+    impaired = index_impaired_hosts(timeline)
     for item in history["failure"]:
         status, start_s = item["status"], item["time_s"]
         if item["request"] not in ("join", "rejoin"):
             continue
-        if IntervalSet(impaired[item["host"]]).overlaps(start_s, start_s + item["duration_s"]):
+        if impaired[item["host"]].overlaps(start_s, start_s + item["duration_s"]):
+            continue
+        if is_handshake_refusal(history.scenario, item):
             continue
         name = f"{item['count']} joins of {item['channel']} at host {item['host']}"
         if item["duration_s"] > JOIN_LIMIT_S:
@@ -184,6 +206,8 @@ def check_joins(timeline: Timeline) -> Violations:
     for offer in history["offer"]:
         names = history.channels[offer["channel"]]["renditions"]
         offered = set(map(get_base_name, offer["renditions"]))
+        if offered == {"source"} and history.is_on_demand(offer["channel"]):
+            continue
         # CPU overload leaves the source, which is not encoded, so order is checked below it.
         presence = [name in offered for name in names[1:]]
         if offered and (names[-1] not in offered or presence != sorted(presence)):
@@ -283,9 +307,15 @@ def check_shedding(timeline: Timeline) -> Violations:
         if is_over_capacity(timeline, second, demand_bps[second])
     ]
     busy += list_cpu_overloads(timeline, max_viewer_cores)
+    if scenario["overload"]:
+        busy.append((scenario["overload"]["start_s"], scenario["overload"]["end_s"]))
     excused = IntervalSet([(start_s, end_s + OVERLOAD_RETURN_S) for start_s, end_s in busy])
     refusals: list[Json] = [item for item in history["failure"] if item["code"] in OVERLOAD_CODES]
     reported = set()
+    for item in history["session"]:
+        if item["outcome"] == "refused" and item["time_s"] not in excused:
+            message = f"{item['channel']}: a broadcast was refused without overload"
+            yield Violation("P15", item["time_s"], message)
     for item in refusals:
         time_s = get_refusal_time_s(item)
         if time_s not in excused and item["channel"] not in reported:

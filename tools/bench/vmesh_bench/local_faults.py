@@ -6,6 +6,7 @@ import shutil
 import signal
 import struct
 import threading
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from .network import Network
 from .recorder import Recorder
 
 RESTART_TIMEOUT_S = 30
+ETHERNET_HEADER_BYTES = 14
 
 
 def flip_bits(data_directory: Path, bit_count: int, generator: random.Random) -> None:
@@ -65,11 +67,23 @@ class LocalFaults:
         node_ids = [node["id"] for node in self._cluster.nodes]
         if any(fault["kind"] == "clock_step" for fault in self._scenario["faults"]):
             self._preload_clock_offset()
-        if topology["node_cores"]:
-            try:
+        cabinets: dict[str, list[str]] = defaultdict(list)
+        for node in self._cluster.nodes:
+            cabinets[node["cabinet"]].append(node["id"])
+        try:
+            if cores := topology["cabinet_cores"]:
+                for cabinet, members in cabinets.items():
+                    self._local.cpu_groups.share_limit(cabinet, members, cores)
+            if topology["node_cores"] or topology["cabinet_cores"]:
                 self._update_cpu_limits(node_ids)
-            except OSError as error:
-                self._recorder.record_invalid(f"cannot cap node_cores with cgroups: {error}")
+        except OSError as error:
+            self._recorder.record_invalid(f"cannot cap the cores with cgroups: {error}")
+        uplinks = [self._get_hosts(members) for members in cabinets.values()]
+        if mbps := topology["cabinet_uplink_mbps"]:
+            self.network.share_uplinks(uplinks, mbps)
+        if rate := topology["cabinet_packets_per_s"]:
+            packet_bytes = topology["mtu"] + ETHERNET_HEADER_BYTES
+            self.network.share_uplinks(uplinks, rate * packet_bytes * 8e-6, packet_bytes)
         if mbps := topology["node_uplink_mbps"]:
             self.network.impair_uplinks("uplinks", self._get_hosts(node_ids), 0, mbps)
         self.links.apply_settings()

@@ -43,9 +43,10 @@ def merge_histograms_ms(histograms_us: Iterable[list[list[int]]]) -> Counter[flo
 
 def summarize_response_times(history: History) -> Json:
     summaries: Json = {}
-    for request in sorted({item["request"] for item in history["response_times"]}):
+    records = history.list_measured("response_times")
+    for request in sorted({item["request"] for item in records}):
         counts = merge_histograms_ms(
-            item["histogram_us"] for item in history["response_times"] if item["request"] == request
+            item["histogram_us"] for item in records if item["request"] == request
         )
         summaries[request] = summarize_counts_ms(counts)
     return summaries
@@ -105,10 +106,10 @@ def describe_fault(timeline: Timeline, fault: Fault) -> Json:
 
 def measure_experience(history: History, groups: set[str]) -> Measures:
     totals: Counter[str] = Counter()
-    for record in history["interval"]:
+    for record in history.list_measured("interval"):
         for group in groups & record["groups"].keys():
             totals.update(record["groups"][group])
-    records = [item for item in history["startup"] if item["group"] in groups]
+    records = [item for item in history.list_measured("startup") if item["group"] in groups]
     admitted = merge_histograms_ms(item["histogram_us"] for item in records if item["is_admitted"])
     attempts = merge_histograms_ms(item["histogram_us"] for item in records)
     limit_ms = history.scenario["pass"]["startup_p99_ms"]
@@ -136,7 +137,7 @@ def measure_experience(history: History, groups: set[str]) -> Measures:
 def count_worst_moves(timeline: Timeline) -> int:
     """Return the most moves of one rendition within one broadcast."""
     counts: Counter[tuple[RenditionKey, int]] = Counter()
-    for move in timeline.moves:
+    for move in list_moves_during(timeline, -math.inf, timeline.overload_start_s):
         sessions = timeline.sessions[move.rendition[0]]
         started_count = sum(item["start_s"] <= move.time_s for item in sessions)
         counts[move.rendition, started_count] += 1
@@ -176,7 +177,7 @@ def measure_run(timeline: Timeline, faults: list[Json]) -> tuple[Measures, Json]
     `faults` holds the result of describe_fault for each fault.
     """
     history = timeline.history
-    bounded = [fault for fault in timeline.faults if fault.record["liveness"] == "bounded"]
+    bounded = [fault for fault in timeline.measured_faults if fault.record["liveness"] == "bounded"]
     steady = summarize_ms(timeline.list_steady_delays())
     failover, without_relays = (
         summarize_ms(
@@ -190,7 +191,8 @@ def measure_run(timeline: Timeline, faults: list[Json]) -> tuple[Measures, Json]
     failover_p99s_ms = [item["p99_ms"] for item in (failover, without_relays) if item["count"]]
 
     def get_worst(key: str) -> float:
-        return max((fault[key] or 0 for fault in faults), default=0)
+        measured = (item for item in faults if item["onset_s"] < timeline.overload_start_s)
+        return max((fault[key] or 0 for fault in measured), default=0)
 
     groups, subject = history.scenario["viewers"], summarize_subject(history)
     measures: Measures = {
@@ -214,7 +216,8 @@ def measure_run(timeline: Timeline, faults: list[Json]) -> tuple[Measures, Json]
         "failover_delay": failover,
         "failover_delay_without_relays": without_relays,
         "moves_without_fault": sum(
-            move.time_s not in timeline.disturbances for move in timeline.moves
+            move.time_s not in timeline.disturbances
+            for move in list_moves_during(timeline, -math.inf, timeline.overload_start_s)
         ),
         "move_causes": dict(Counter(move.cause for move in timeline.moves)),
         "viewer_groups": by_group,

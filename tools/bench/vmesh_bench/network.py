@@ -52,6 +52,8 @@ class Network:
         self._rates_mbps: dict[str, dict[str, float]] = {}  # Owner, host, rate.
         self._class_numbers: dict[str, int] = {}
         self._has_htb: bool | None = None
+        self._first_hosts: dict[str, str] = {}  # By host: the one whose token bucket it shares.
+        self._min_packet_bytes = 0
 
     def partition(self, owner: str, hosts: list[str], direction: str, peers: str) -> None:
         roles = {"nodes": ["node"], "coordinator": ["controller", "etcd"]}.get(peers, [])
@@ -70,6 +72,18 @@ class Network:
     ) -> None:
         rules = [f"ip saddr {format_set(hosts)} {format_loss(loss_pct)}"] if loss_pct else []
         self._update(owner, rules, dict.fromkeys(hosts, mbps) if mbps else {})
+
+    def share_uplinks(
+        self, groups: list[list[str]], mbps: float, min_packet_bytes: int = 0
+    ) -> None:
+        """Give each group of hosts one token bucket, which packets within the group bypass.
+
+        A smaller packet costs `min_packet_bytes`."""
+        self._first_hosts = {host: hosts[0] for hosts in groups for host in hosts}
+        self._min_packet_bytes = min_packet_bytes
+        self.impair_uplinks("shared_uplinks", list(self._first_hosts), 0, mbps)
+        if not self._has_htb:
+            raise BenchError("a shared uplink needs the kernel's HTB queueing discipline")
 
     def remove(self, owner: str) -> None:
         if owner in self._rules:
@@ -106,11 +120,11 @@ class Network:
         if not self._has_htb:
             return
         rates, lines = self._get_rates(), []
-        for host in sorted(hosts):
+        for host in sorted({self._first_hosts.get(item, item) for item in hosts}):
             number = self._class_numbers.setdefault(host, 3 * len(self._class_numbers) + 1)
             kbps = max(8, round(rates.get(host, UNLIMITED_MBPS) * 1e3))
             burst = min(max(kbps * 125 // 200, 70_000), 1 << 24)  # 5 ms, and one whole packet.
-            ceiling = f"ceil {kbps}kbit cburst {burst} quantum 65536"
+            ceiling = f"ceil {kbps}kbit cburst {burst} quantum 65536 mpu {self._min_packet_bytes}"
             lines.append(
                 f"class replace dev lo parent 1: classid 1:{number:x} htb rate {kbps}kbit "
                 f"burst {burst} {ceiling}\n"
@@ -124,7 +138,8 @@ class Network:
         run_command(["tc", "-batch", "-"], "".join(lines))
 
     def _format_classifier(self, hosts: Iterable[str], priority: int) -> str:
-        classes = (f"{host} : 1:{self._class_numbers[host] + priority:x}" for host in hosts)
+        numbers = {host: self._class_numbers[self._first_hosts.get(host, host)] for host in hosts}
+        classes = (f"{host} : 1:{number + priority:x}" for host, number in numbers.items())
         return f"meta priority set ip saddr map {format_set(classes)}"
 
     def _format_ruleset(self) -> str:
@@ -132,6 +147,9 @@ class Network:
         input_rules = [f"ip {field} {RUNNER_ADDRESS} accept" for field in ("saddr", "daddr")]
         input_rules += [rule for rules in self._rules.values() for rule in rules]
         output_rules = [f"ip daddr {RUNNER_ADDRESS} accept"]
+        if shared := self._first_hosts:
+            pairs = (f"{a} . {b}" for a in shared for b in shared if shared[a] == shared[b])
+            output_rules.append(f"ip saddr . ip daddr {format_set(pairs)} accept")
         rates = self._get_rates()
         if rates and self._has_htb:
             output_rules.append(self._format_classifier(rates, DEFAULT_PRIORITY))

@@ -6,7 +6,9 @@ import resource
 from dataclasses import dataclass
 
 from .common import RETENTION_S, SEGMENT_S, Json
+from .scenario import get_ending_time
 from .schedule import (
+    LEAVING_FRACTION,
     MIN_OFF_AIR_S,
     Channel,
     Schedule,
@@ -82,6 +84,8 @@ def create_channel_plan(scenario: Json, channel: Channel, watched_count: int) ->
         "fps": fps,
         "keyframe_ratio": channel.group["keyframe_ratio"],
         "replaces_frames": channel.group["on_reconnect"] == "replace",
+        "restarts_after_refusal": channel.group["on_refusal"] == "restart",
+        "is_on_demand": channel.group["transcoding"] == "on_demand",
         "is_watched": channel.index < watched_count,
         "low_latency": channel.group["low_latency"],
         "retention_s": channel.group["retention_s"] or RETENTION_S,
@@ -108,7 +112,8 @@ def create_viewer_group_plan(group: Json) -> Json:
 
 
 def create_audiences(scenario: Json, schedule: Schedule) -> list[Json]:
-    end_s = scenario["duration_s"]
+    ending_s = get_ending_time(scenario)
+    final_leave_s = [ending_s, ending_s + LEAVING_FRACTION * scenario["ending_s"]]
     names = [group["group"] for group in scenario["viewers"]]
     references = [channel.reference for channel in schedule.channels]
     ramp_s = sum(group["count"] for group in scenario["viewers"]) / INITIAL_JOINS_PER_S
@@ -117,12 +122,14 @@ def create_audiences(scenario: Json, schedule: Schedule) -> list[Json]:
     for index, group in enumerate(scenario["viewers"]):
         ramp_s = default_ramp_s if group["ramp_s"] is None else group["ramp_s"]
         join_s = [group["start_s"], group["start_s"] + ramp_s]
-        rows.append((index, -1, group["count"], join_s, [end_s, end_s]))
+        rows.append((index, -1, group["count"], join_s, final_leave_s))
     for surge in scenario["surges"]:
         peak_s = surge["at_s"] + surge["ramp_s"]
-        fall_s = end_s if surge["hold_s"] is None else peak_s + surge["hold_s"]
-        indexes = names.index(surge["viewer_group"]), references.index(surge["channel"])
-        leave_s = [fall_s, fall_s + surge["fall_s"]]
+        channel_index = references.index(surge["channel"]) if surge["channel"] else -1
+        indexes = names.index(surge["viewer_group"]), channel_index
+        leave_s = final_leave_s
+        if surge["hold_s"] is not None:
+            leave_s = [peak_s + surge["hold_s"], peak_s + surge["hold_s"] + surge["fall_s"]]
         rows.append((*indexes, surge["add"], [surge["at_s"], peak_s], leave_s))
     keys = ("group_index", "channel_index", "count", "join_s", "leave_s")
     return [dict(zip(keys, row)) for row in rows]
@@ -198,6 +205,7 @@ def create_plans(
             "seed": generator.getrandbits(63),
             "duration_s": scenario["duration_s"],
             "end_s": scenario["duration_s"] + scenario["drain_s"],
+            "overload_start_s": scenario["overload"]["start_s"] if scenario["overload"] else 0,
             "zipf_exponent": scenario["popularity"]["zipf_exponent"],
             "join_interval_s": scenario["probes"]["join_interval_s"],
             "sample_interval_s": scenario["probes"]["sample_interval_s"],

@@ -5,7 +5,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from . import audit_checks, liveness_checks, part_checks, safety_checks
+from . import audit_checks, liveness_checks, part_checks, priority_checks, safety_checks
 from .common import INFINITE, RETENTION_S, Json, write_json
 from .failover_stages import (
     StageSplitter,
@@ -23,6 +23,7 @@ from .measures import (
     summarize_response_times,
 )
 from .node_costs import format_channel_cost, summarize_node_costs
+from .overload_measures import describe_overload
 from .scenario import PROBE_INTERVAL_KEYS
 from .subject import format_subject, summarize_subject
 from .time_table import describe_time, sum_experiences
@@ -31,20 +32,23 @@ from .timeline import Timeline
 from .violations import Violation
 
 MAX_EXAMPLES_PER_PROMISE = 50
+# In overload, viewers have seconds of buffer and of timeouts, and no delay is measured tightly.
+MAX_OVERLOAD_LATENESS_MS = 250
+MAX_WAIT_LEAD_S = 3
 REPORTED_FIELDS = ("promise", "time_s", "message")
 
 
 def find_violations(timeline: Timeline) -> list[Violation]:
     violations = [item for check in safety_checks.CHECKS for item in check(timeline.history)]
-    for check in (*liveness_checks.CHECKS, *audit_checks.CHECKS, *part_checks.CHECKS):
-        violations += check(timeline)
+    for module in (liveness_checks, audit_checks, part_checks, priority_checks):
+        violations += [item for check in module.CHECKS for item in check(timeline)]
     return sorted(violations, key=lambda violation: violation.time_s)
 
 
-def measure_lateness_ms(history: History) -> float:
+def measure_lateness_ms(history: History, record_type: str = "summary") -> float:
     """Return the p99 lateness of viewers or of broadcasters and probes, whichever is worse."""
     histograms = [
-        [item["lateness_us"] for item in history["summary"] if item["has_viewers"] == has_viewers]
+        [item["lateness_us"] for item in history[record_type] if item["has_viewers"] == has_viewers]
         for has_viewers in (False, True)
     ]
     return max(compute_percentile(merge_histograms_ms(item), 0.99) or 0 for item in histograms)
@@ -86,7 +90,9 @@ def list_invalid_reasons(history: History) -> list[str]:
     if history.scenario["subject"] and not summarize_subject(history):
         reasons.append("no sample of the subject follows half of duration_s and the faults")
     limit_ms = history.scenario["pass"]["steady_delay_p99_ms"]
-    if limit_ms is not None and (lateness_ms := measure_lateness_ms(history)) > limit_ms / 10:
+    summary_type = "early_summary" if history.scenario["overload"] else "summary"
+    lateness_ms = measure_lateness_ms(history, summary_type)
+    if limit_ms is not None and lateness_ms > limit_ms / 10:
         reasons.append(f"the generator ran {lateness_ms} ms late at p99, limit {limit_ms / 10} ms")
     if links := summarize_links(history):
         limit_ms = limit_ms or 1e3 * liveness_checks.NORMAL_DELAY_S
@@ -155,16 +161,50 @@ def round_numbers(value: Any) -> Any:
     return INFINITE if value == math.inf else round(value, 4 if abs(value) >= 0.01 else 6)
 
 
-def create_report(timeline: Timeline) -> Json:
-    history, limits = timeline.history, timeline.history.scenario["pass"]
-    findings = find_violations(timeline)
-    violations = [item for item in findings if item.is_proven]
+def describe_violations(violations: list[Violation]) -> Json:
     counts: Counter[str] = Counter()
     examples = []
     for violation in violations:
         counts[violation.promise] += 1
         if counts[violation.promise] <= MAX_EXAMPLES_PER_PROMISE:
             examples.append({key: getattr(violation, key) for key in REPORTED_FIELDS})
+    return {"violation_counts": dict(counts), "violations": examples}
+
+
+def judge_measures(limits: Json, measures: Measures, invalid_reasons: list[str]) -> Json:
+    failed_limits = list_failed_limits(limits, measures)
+    return {
+        "valid": not invalid_reasons,
+        "passed": not invalid_reasons and not failed_limits,
+        "invalid_reasons": invalid_reasons,
+        "failed_limits": failed_limits,
+        "unmeasured_limits": [
+            key for key, limit in limits.items() if limit is not None and measures[key] is None
+        ],
+        "measured": measures,
+        "limits": limits,
+    }
+
+
+def report_overload(timeline: Timeline, violations: list[Violation]) -> Json:
+    """Return the verdict on the part of the run from overload.start_s."""
+    measures, details = describe_overload(timeline)
+    measures = {"max_violations": len(violations), **measures}
+    reasons = []
+    if (lateness_ms := measure_lateness_ms(timeline.history)) > MAX_OVERLOAD_LATENESS_MS:
+        limit = f"limit {MAX_OVERLOAD_LATENESS_MS} ms"
+        reasons.append(f"the generator ran {lateness_ms} ms late at p99, {limit}")
+    limits = timeline.history.scenario["overload"]["pass"]
+    return judge_measures(limits, measures, reasons) | describe_violations(violations) | details
+
+
+def create_report(timeline: Timeline) -> Json:
+    history, limits = timeline.history, timeline.history.scenario["pass"]
+    findings = find_violations(timeline)
+    proven = [item for item in findings if item.is_proven]
+    # A violation has the time at which a wait began, which can precede the overload that caused it.
+    split_s = timeline.overload_start_s - MAX_WAIT_LEAD_S
+    violations = [item for item in proven if item.time_s < split_s]
     faults = [describe_fault(timeline, fault) for fault in timeline.faults]
     measures, details = measure_run(timeline, faults)
     measures = {"max_violations": len(violations), **measures}
@@ -173,22 +213,21 @@ def create_report(timeline: Timeline) -> Json:
         for promise in sorted({item.promise for item in findings if not item.is_proven})
     ]
     splitter = StageSplitter(timeline)
-    failed_limits = list_failed_limits(limits, measures)
+    verdict = judge_measures(limits, measures, invalid_reasons)
+    if history.scenario["overload"]:
+        overload = report_overload(timeline, proven[len(violations) :])
+        verdict |= {
+            "valid": verdict["valid"] and overload["valid"],
+            "passed": verdict["passed"] and overload["passed"],
+            "passed_before_overload": verdict["passed"],
+            "overload": overload,
+        }
     report: Json = round_numbers(
         {
             "name": history.scenario["name"],
-            "valid": not invalid_reasons,
-            "passed": not invalid_reasons and not failed_limits,
-            "invalid_reasons": invalid_reasons,
-            "failed_limits": failed_limits,
-            "unmeasured_limits": [
-                key for key, limit in limits.items() if limit is not None and measures[key] is None
-            ],
+            **verdict,
             "unchecked_promises": [] if history["logs_collected"] else ["P1", "P2"],
-            "measured": measures,
-            "limits": limits,
-            "violation_counts": dict(counts),
-            "violations": examples,
+            **describe_violations(violations),
             "faults": faults,
             **details,
             "steady_stages": describe_steady_stages(timeline, splitter),
@@ -224,7 +263,7 @@ def write_report(history: History, directory: Path) -> Json:
     return report
 
 
-def format_summary(report: Json) -> str:
+def format_measures(report: Json) -> list[str]:
     lines = []
     for key, value in report["measured"].items():
         limit = report["limits"][key]
@@ -232,18 +271,32 @@ def format_summary(report: Json) -> str:
             continue
         text = "-" if value is None else f"{value:g}"
         lines.append(f"{key:30}{text:>10}" + ("" if limit is None else f"   limit {limit:g}"))
+    return lines
+
+
+def format_findings(report: Json) -> list[str]:
+    lines = [f"violations: {report['violation_counts']}"] if report["violation_counts"] else []
+    for item in report["violations"][:10]:
+        lines.append(f"{item['promise']} at {item['time_s']:.2f} s: {item['message']}")
+    lines += [f"invalid: {reason}" for reason in report["invalid_reasons"][:20]]
+    return lines + [f"failed: {failure}" for failure in report["failed_limits"]]
+
+
+def format_summary(report: Json) -> str:
+    lines = format_measures(report)
     lines.append(f"moves without a fault: {report['moves_without_fault']}")
     if report["max_fan_in"]:
         lines.append(f"most peers of one node for one channel: {report['max_fan_in']}")
     lines += format_stages(report)
     lines += format_subject(report["subject"]) if report["subject"] else []
     lines += format_channel_cost(report["node_costs"])
-    if report["violation_counts"]:
-        lines.append(f"violations: {report['violation_counts']}")
-    for item in report["violations"][:10]:
-        lines.append(f"{item['promise']} at {item['time_s']:.2f} s: {item['message']}")
     lines += [f"unchecked without the nodes' logs: {item}" for item in report["unchecked_promises"]]
-    lines += [f"invalid: {reason}" for reason in report["invalid_reasons"][:20]]
-    lines += [f"failed: {failure}" for failure in report["failed_limits"]]
+    lines += format_findings(report)
+    if overload := report.get("overload"):
+        outcome = "passed" if report["passed_before_overload"] else "not passed"
+        lines += [f"before the overload: {outcome}", "", "from the start of the overload:"]
+        lines += format_measures(overload)
+        lines += [f"{key}: {value}" for key, value in overload["details"].items()]
+        lines += format_findings(overload)
     lines.append("PASSED" if report["passed"] else "FAILED" if report["valid"] else "INVALID")
     return "\n".join(lines)

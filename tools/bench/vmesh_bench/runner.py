@@ -28,11 +28,21 @@ from .recorder import Recorder
 from .schedule import Schedule, create_schedule
 from .subject import Subject
 from .targets import TargetResolver
-from .usage import UsageSampler
+from .usage import METRICS_INTERVAL_S, OVERLOAD_METRICS_INTERVAL_S, UsageSampler
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 CONGESTION_CONTROL_PATH = Path("/proc/sys/net/ipv4/tcp_congestion_control")
 MAX_KEPT_LOG_BYTES = 256 << 20
+RECORDED_CHANNEL_KEYS = (
+    "fps",
+    "ladder_kbps",
+    "encode_cores",
+    "retention_s",
+    "priority",
+    "transcoding",
+    "start_s",
+    "end_s",
+)
 
 
 @dataclass(frozen=True)
@@ -82,10 +92,8 @@ def describe_run(cluster: Cluster, schedule: Schedule) -> Json:
         ],
         "channels": [
             {"name": item.name, "renditions": item.get_rendition_names()}
-            | {
-                key: item.group[key]
-                for key in ("fps", "ladder_kbps", "encode_cores", "retention_s")
-            }
+            | {key: item.group[key] for key in RECORDED_CHANNEL_KEYS}
+            | {"reference": item.reference}
             for item in schedule.channels
         ],
     }
@@ -226,7 +234,10 @@ class Runner:
         if self._local:
             pids = [process.pid for process in generators.processes]
             subject_id = self._subject.node_id if self._subject else None
-            sampler = UsageSampler(self._local, recorder, pids, subject_id=subject_id)
+            interval_s = OVERLOAD_METRICS_INTERVAL_S if scenario["overload"] else METRICS_INTERVAL_S
+            sampler = UsageSampler(
+                self._local, recorder, pids, subject_id=subject_id, metrics_interval_s=interval_s
+            )
             start_threads(sampler.threads, recorder, stack)
         if options.shard.index == 0:
             self._start_threads(cluster, schedule, generators.traffic_paths, stack)

@@ -1,12 +1,13 @@
 """Reads and validates a scenario file. docs/scenarios.md describes the format."""
 
 import json
+import math
 import re
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from .common import BenchError, Json, read_json
+from .common import SEGMENT_S, BenchError, Json, read_json
 from .schema import (
     allow_missing,
     create_error,
@@ -40,6 +41,20 @@ PASS_KEYS = (
     "min_subject_viewer_mbps",
     "min_subject_peer_mbps",
 )
+# The limits of the object overload.pass.
+OVERLOAD_PASS_KEYS = (
+    "max_violations",
+    "max_early_refusals",
+    "min_audience_pct",
+    "max_rebuffer_pct",
+    "max_unanswered_join_pct",
+    "max_moves",
+    "max_acknowledgement_increase_ms",
+    "bystander_delay_p99_ms",
+    "max_peer_packet_pct",
+    "max_return_s",
+)
+PRIORITIES = ("low", "normal", "high")
 CHANNEL_ROLES = ("ingest", "transcoder", "standby", "replica", "delivery")
 CLIENT_ROLES = ("broadcaster", "viewers")
 FLEET_ROLES = ("coordinator", "most_transcoders", "each", "same_as")
@@ -65,6 +80,9 @@ TOPOLOGY = {
     "regions": allow_missing(expect_list(expect_integer(1, 254))),
     "node_cores": allow_missing(expect_number(0.01, 1024)),
     "node_uplink_mbps": allow_missing(POSITIVE),
+    "cabinet_cores": allow_missing(expect_number(0.01, 1024)),
+    "cabinet_uplink_mbps": allow_missing(POSITIVE),
+    "cabinet_packets_per_s": allow_missing(expect_number(1, 1e7)),
     "node_storage_mib": allow_missing(expect_integer(1)),
     "rtt_ms": allow_missing(NUMBER, 0),
     "jitter_ms": allow_missing(NUMBER, 0),
@@ -76,7 +94,11 @@ TOPOLOGY = {
     "nodes_per_host": allow_missing(expect_integer(1, 100), 1),
     "local_join_pct": allow_missing(PERCENT),
 }
-SUBJECT = {"cores": expect_integer(1, 1024), "node_options": NODE_OPTIONS}
+SUBJECT = {
+    "cores": expect_integer(1, 1024),
+    "delivery_cores": allow_missing(expect_number(0.01, 1)),
+    "node_options": NODE_OPTIONS,
+}
 PROBE_INTERVAL_KEYS = ("join_interval_s", "sample_interval_s", "status_interval_s")
 PROBES = {
     "enabled": allow_missing(expect_boolean(), True),
@@ -97,10 +119,15 @@ CHANNEL = {
     "aligned": FLAG,
     "low_latency": FLAG,
     "start_s": allow_missing(NUMBER, 0),
+    "end_s": allow_missing(POSITIVE),
+    "priority": allow_missing(expect_choice(*PRIORITIES), "normal"),
+    "transcoding": allow_missing(expect_choice("always", "on_demand"), "always"),
+    "transcode_min_viewers": allow_missing(expect_integer(1), 1),
     "retention_s": allow_missing(expect_integer(10, 86_400)),
     "subject_role": allow_missing(expect_choice("replica", "primary", "standby")),
     "churn": allow_missing(expect_object(CHURN), {}),
     "on_reconnect": allow_missing(expect_choice("resend", "replace"), "resend"),
+    "on_refusal": allow_missing(expect_choice("resume", "restart"), "resume"),
 }
 POPULARITY = {
     "zipf_exponent": allow_missing(expect_number(0, 50), 0),
@@ -127,7 +154,7 @@ VIEWER = {
 }
 SURGE = {
     "at_s": allow_missing(NUMBER, 0),
-    "channel": CHANNEL_REFERENCE,
+    "channel": allow_missing(CHANNEL_REFERENCE),
     "viewer_group": NAME,
     "add": expect_integer(),
     "ramp_s": allow_missing(NUMBER, 0),
@@ -168,6 +195,7 @@ TARGET = {
     "rendition": allow_missing(expect_integer()),
     "count": allow_missing(expect_integer(1)),
     "ref": allow_missing(NAME),
+    "avoids_earlier_targets": FLAG,
 }
 REPEAT = {"times": expect_integer(1, 100_000), "every_s": allow_missing(NUMBER, 0)}
 FAULT = {
@@ -181,12 +209,24 @@ FAULT = {
     "repeat": allow_missing(expect_object(REPEAT), {"times": 1}),
     "liveness": allow_missing(expect_choice("bounded", "after_heal")),
 }
+OVERLOAD = {
+    "start_s": POSITIVE,
+    "peak_s": POSITIVE,
+    "fall_s": POSITIVE,
+    "end_s": POSITIVE,
+    "capacity_viewers": allow_missing(NUMBER, 0),
+    "allows_closed_handshakes": FLAG,
+    "pass": allow_missing(
+        expect_object({key: allow_missing(NUMBER) for key in OVERLOAD_PASS_KEYS}), {}
+    ),
+}
 SCENARIO = {
     "name": allow_missing(expect_text(), ""),
     "purpose": allow_missing(expect_text(), ""),
     "seed": allow_missing(expect_integer(-(2**63), 2**64), 0),
     "platform": allow_missing(expect_choice("single_machine", "multi_host"), "single_machine"),
     "duration_s": expect_number(1, 1e6),
+    "ending_s": allow_missing(NUMBER, 0),
     "drain_s": allow_missing(expect_number(0, 1e6), 0),
     "topology": expect_object(TOPOLOGY),
     "channels": expect_list(expect_object(CHANNEL), 1),
@@ -196,6 +236,7 @@ SCENARIO = {
     "viewers": allow_missing(expect_list(expect_object(VIEWER)), []),
     "surges": allow_missing(expect_list(expect_object(SURGE)), []),
     "faults": allow_missing(expect_list(expect_object(FAULT)), []),
+    "overload": allow_missing(expect_object(OVERLOAD)),
     "pass": allow_missing(expect_object({key: allow_missing(NUMBER) for key in PASS_KEYS}), {}),
 }
 
@@ -240,6 +281,10 @@ def validate_scenario(document: Any) -> Json:
         raise create_error("probes.enabled", False, "true: viewers and faults need probes")
     if scenario["subject"]:
         validate_subject(scenario)
+    validate_time(scenario, scenario["ending_s"], "ending_s", scenario["duration_s"])
+    validate_shared_caps(scenario["topology"])
+    if scenario["overload"]:
+        validate_overload(scenario)
     cabinet_count = len(scenario["topology"]["cabinets"])
     for key in ("zones", "regions"):
         if (numbers := scenario["topology"][key]) is not None and len(numbers) != cabinet_count:
@@ -268,6 +313,33 @@ def validate_subject(scenario: Json) -> None:
         raise create_error("topology.cabinets", cabinets, expected)
 
 
+def validate_shared_caps(topology: Json) -> None:
+    keys = ("node_uplink_mbps", "cabinet_uplink_mbps", "cabinet_packets_per_s")
+    if len(used := [key for key in keys if topology[key]]) > 1:
+        raise create_error(f"topology.{used[1]}", topology[used[1]], f"none beside {used[0]}")
+    if topology["cabinet_packets_per_s"] and not topology["mtu"]:
+        raise create_error("topology.mtu", None, "a value beside cabinet_packets_per_s")
+
+
+def validate_overload(scenario: Json) -> None:
+    overload, keys = scenario["overload"], ("start_s", "peak_s", "fall_s", "end_s")
+    for previous, key in zip(keys, keys[1:]):
+        if overload[key] < overload[previous]:
+            expected = f"at least {previous}={overload[previous]}"
+            raise create_error(f"overload.{key}", overload[key], expected)
+    validate_time(scenario, overload["end_s"], "overload.end_s", get_ending_time(scenario))
+
+
+def get_ending_time(scenario: Json) -> float:
+    """Return when the steady audience starts to leave."""
+    return float(scenario["duration_s"] - scenario["ending_s"])
+
+
+def get_overload_start(scenario: Json) -> float:
+    """Return the end of the part of the run to which `pass` applies."""
+    return float(scenario["overload"]["start_s"]) if scenario["overload"] else math.inf
+
+
 def validate_time(scenario: Json, value: float, key: str, limit: float) -> None:
     if value >= limit:
         raise create_error(key, value, f"less than {limit:g} (duration_s={scenario['duration_s']})")
@@ -276,6 +348,9 @@ def validate_time(scenario: Json, value: float, key: str, limit: float) -> None:
 def validate_channel_group(scenario: Json, group: Json, key: str) -> None:
     """Also expands encode_cores to one value per transcoded rendition."""
     validate_time(scenario, group["start_s"], f"{key}.start_s", scenario["duration_s"])
+    if group["end_s"] is not None and group["end_s"] < group["start_s"] + 2 * SEGMENT_S:
+        expected = f"at least {2 * SEGMENT_S:g} s after start_s={group['start_s']}"
+        raise create_error(f"{key}.end_s", group["end_s"], expected)
     if group["subject_role"] and not scenario["subject"]:
         raise create_error(f"{key}.subject_role", group["subject_role"], "none without a subject")
     cores, count = group["encode_cores"], len(group["ladder_kbps"]) - 1
@@ -307,7 +382,8 @@ def find_channel_group(scenario: Json, reference: str, key: str) -> Json:
 
 def validate_surge(scenario: Json, surge: Json, key: str) -> None:
     validate_time(scenario, surge["at_s"], f"{key}.at_s", scenario["duration_s"])
-    find_channel_group(scenario, surge["channel"], f"{key}.channel")
+    if surge["channel"]:
+        find_channel_group(scenario, surge["channel"], f"{key}.channel")
     names = [group["group"] for group in scenario["viewers"]]
     expect_choice(*names)(surge["viewer_group"], f"{key}.viewer_group")
 

@@ -13,6 +13,8 @@ SECOND_PUBLISHER_DEFAULT_S = 3.0
 FENCE_TIMEOUT_S = 4.0
 # Separates the last frame of a broadcast from the HELLO of the next.
 MIN_OFF_AIR_S = 0.5
+# Viewers leave in this first part of ending_s, and broadcasts end in the rest.
+LEAVING_FRACTION = 2 / 3
 
 
 @dataclass
@@ -71,9 +73,18 @@ def create_schedule(scenario: Json, name_suffix: str = "") -> Schedule:
     return Schedule(list(channels.values()), [schedule_fault(item, channels) for item in faults])
 
 
+def draw_end_time(scenario: Json, channel: Channel) -> float:
+    spread_s = (1 - LEAVING_FRACTION) * scenario["ending_s"]
+    generator = create_random(scenario, f"end/{channel.reference}")
+    end_s = scenario["duration_s"] - generator.uniform(0, spread_s)
+    earliest_s = min(channel.group["start_s"] + 2 * SEGMENT_S, scenario["duration_s"])
+    return float(min(max(end_s, earliest_s), channel.group["end_s"] or math.inf))
+
+
 def draw_broadcasts(scenario: Json, channel: Channel, has_churn: bool) -> list[Broadcast]:
     generator = create_random(scenario, channel.reference)
-    group, churn, duration_s = channel.group, channel.group["churn"], scenario["duration_s"]
+    group, churn = channel.group, channel.group["churn"]
+    duration_s = draw_end_time(scenario, channel)
     start_s = group["start_s"]
     if not group["aligned"]:
         start_s += generator.uniform(0, min(SEGMENT_S, (duration_s - start_s) / 2))

@@ -20,6 +20,7 @@ TAKEOVER_RENDITION_INDEX = 1
 PARTNER_IDS = ["c1-n1", "c2-n1", "c3-n1"]
 # While channels are placed, the subject and its partners have room for all attempts.
 PLACEMENT_CORES = 200
+DELIVERY_THREAD = "vmesh-delivery"
 
 
 def has_subject_role(role: str, state: Json, node_id: str, rendition_names: list[str]) -> bool:
@@ -104,6 +105,9 @@ class Subject:
         os.sched_setaffinity(0, self._own_cpus)
         self._restart_nodes([self.node_id], options + self._settings["node_options"])
         os.sched_setaffinity(0, self._other_cpus)
+        if cores := self._settings["delivery_cores"]:
+            pid = self._local.get_pid(self.node_id)
+            self._local.cpu_groups.limit_thread(pid, DELIVERY_THREAD, cores)
 
     def _set_lifecycle(self, node_ids: list[str], lifecycle: str) -> None:
         cluster = self._local.cluster

@@ -22,7 +22,7 @@ class Resolver(Protocol):
         generator: random.Random,
         excluded: set[str],
     ) -> list[str]:
-        """`excluded` lists the earlier targets of the role `each`."""
+        """`excluded` lists earlier targets, for the role `each` and avoids_earlier_targets."""
 
 
 class TargetResolver:
@@ -69,6 +69,8 @@ class TargetResolver:
         else:
             assert channel is not None
             holders = self._list_holders(target, channel, generator, live_ids)
+        if target.get("avoids_earlier_targets"):
+            holders = [item for item in holders if item not in excluded] or holders
         if not holders:
             raise BenchError(f"no process has role={target['role']} (channel={target['channel']})")
 

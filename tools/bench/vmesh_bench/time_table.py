@@ -10,6 +10,7 @@ from .common import SEGMENT_S, STOPPING_KINDS, Json
 from .failover_stages import STEADY_STAGES, StageSplitter
 from .history import History
 from .measures import merge_histograms_ms, summarize_counts_ms, summarize_ms
+from .scenario import get_overload_start
 from .timeline import ExpectedSegment, Fault, RenditionKey, Timeline
 from .usage import CPU_FIELDS, average_metrics
 
@@ -42,7 +43,8 @@ def sum_experiences(history: History) -> dict[int, Counter[str]]:
 
 def find_peak(history: History, seconds: dict[int, Counter[str]]) -> tuple[float, float]:
     """Without viewers, the peak is the second half of the load."""
-    duration_s = history.scenario["duration_s"]
+    duration_s = min(history.scenario["duration_s"], get_overload_start(history.scenario))
+    seconds = {second: item for second, item in seconds.items() if second <= duration_s}
     threshold = PEAK_FRACTION * max((item["viewer_count"] for item in seconds.values()), default=0)
     peak = [second for second, item in seconds.items() if item["viewer_count"] >= threshold > 0]
     return (peak[0], peak[-1]) if peak else (duration_s / 2, duration_s)
@@ -103,7 +105,7 @@ class HostUsage:
         index = bisect.bisect_left(samples, time_s, key=itemgetter("time_s"))
         return samples[index : index + 1]
 
-    def describe_peak(self, peak: tuple[float, float]) -> Json:
+    def describe_peak(self, peak: tuple[float, float], suffix: str = "") -> Json:
         servers = sorted(self.list_samples(self.servers, *peak), key=get_busy_fraction)
         count = math.ceil(0.9 * len(servers))
         groups = {"servers up to 90%": servers[:count], "the busiest 10%": servers[count:]}
@@ -111,7 +113,7 @@ class HostUsage:
             groups = {"the machine": servers}
         else:
             groups["generators"] = self.list_samples(self.generators, *peak)
-        return {name: describe_cores(items) for name, items in groups.items() if items}
+        return {name + suffix: describe_cores(items) for name, items in groups.items() if items}
 
 
 def count_causes(
@@ -202,6 +204,8 @@ def describe_timeline(
         yield {
             "start_s": start_s,
             "viewer_count": totals["viewer_count"] / (end_s - start_s),
+            "playing_count": totals["played_s"] / (end_s - start_s),
+            "bitrate_pct": totals["fetched_bitrate_pct"] / max(1, totals["fetch_count"]),
             "requests_per_s": totals["request_count"] / (end_s - start_s),
             "failure_count": failure_counts[start_s],
             "stalled_pct": 100
@@ -226,8 +230,12 @@ def describe_time(timeline: Timeline, splitter: StageSplitter) -> Json:
         item for _, item in timeline.steady_segments if peak[0] <= item.due_s <= peak[1]
     )
     phases = history.group_records("phase", "name")
-    startups = merge_histograms_ms(item["histogram_us"] for item in history["startup"])
+    startup_records = history.list_measured("startup")
+    startups = merge_histograms_ms(item["histogram_us"] for item in startup_records)
     warnings = history.group_records("warning", "event")
+    cores = usage.describe_peak(peak)
+    if overload := history.scenario["overload"]:
+        cores |= usage.describe_peak((overload["peak_s"], overload["fall_s"]), " in the overload")
     return {
         "peak_s": list(peak),
         "phases": {
@@ -237,11 +245,11 @@ def describe_time(timeline: Timeline, splitter: StageSplitter) -> Json:
         "peak_delay": summarize_ms(item.get_delay() for item in peak_segments),
         "takeovers": {
             fault.get_name(): summarize_ms(list_takeover_times(timeline, fault))
-            for fault in timeline.faults
+            for fault in timeline.measured_faults
             if fault.record["kind"] in STOPPING_KINDS
         },
         "startup": summarize_counts_ms(startups),
-        "cores": usage.describe_peak(peak),
+        "cores": cores,
         "metrics": average_metrics(
             [item for item in history["metrics"] if peak[0] < item["time_s"] < peak[1]]
         ),

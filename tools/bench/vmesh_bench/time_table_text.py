@@ -96,9 +96,11 @@ def format_cores(name: str, cores: Json) -> str:
 
 
 def format_timeline(rows: list[Json]) -> str:
-    header = ["From, s", "Viewers", "Requests/s", "Failed", "Stalled, %", "Delay p50", "p99"]
+    header = ["From, s", "Viewers", "Playing", "Bitrate, %", "Requests/s", "Failed", "Stalled, %"]
+    header += ["Delay p50", "p99"]
     header += ["Moves", "Packets/s", "UDP drops/s", "Median host, % busy", "Busiest"]
-    first_keys = ("start_s", "viewer_count", "requests_per_s", "failure_count", "stalled_pct")
+    first_keys = ["start_s", "viewer_count", "playing_count", "bitrate_pct", "requests_per_s"]
+    first_keys += ["failure_count", "stalled_pct"]
     last_keys = (
         "move_count",
         "packets_per_s",

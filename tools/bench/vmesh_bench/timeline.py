@@ -8,7 +8,8 @@ from functools import cached_property
 from operator import itemgetter
 
 from .common import FAULT_WINDOW_S, MAX_RECOVERY_S, SEGMENT_S, STOPPING_KINDS, Json
-from .history import History, get_base_name, get_segment_key
+from .history import IDLE_CODE, History, get_base_name, get_segment_key
+from .scenario import get_overload_start
 
 Interval = tuple[float, float]
 RenditionKey = tuple[str, str]  # (channel, rendition name without its generation)
@@ -110,9 +111,16 @@ class Timeline:
         self.syncs_by_node = history.group_records("segment_synced", "node")
         self._frame_leases = history.group_records("frame_lease_acquired", "channel")
         self._node_ids = {key for key, item in history.processes.items() if item["role"] == "node"}
-        self._encoder_cores = sum(sum(item["encode_cores"]) for item in history.channels.values())
+        self._encoder_loads = self._list_encoder_loads()
+        # The measures of `pass` end here, and those of `overload.pass` start.
+        self.overload_start_s = get_overload_start(history.scenario)
         self._timed_segments: dict[RenditionKey, list[ExpectedSegment]] = {}
-        self.withdrawals = self._find_withdrawals()
+        self._absences = self._find_absences()
+        # A rendition that runs on demand is absent without overload.
+        self.withdrawals = {
+            key: IntervalSet([]) if self._runs_on_demand(key) else intervals
+            for key, intervals in self._absences.items()
+        }
         self.overload = self._find_overload()
         self.segments = self._list_expected_segments()
         self.epoch_holders = self._find_epoch_holders()
@@ -121,6 +129,7 @@ class Timeline:
         self.faults = [self._create_fault(record) for record in latest.values()]
         for fault in self.faults:
             self._find_merged_channels(fault)
+        self.measured_faults = [f for f in self.faults if f.onset_s < self.overload_start_s]
         self.fault_windows = IntervalSet([fault.window for fault in self.faults])
         # From each onset until the cluster has had time to absorb the end of the fault.
         self.disturbances = IntervalSet(
@@ -152,10 +161,18 @@ class Timeline:
 
     def are_encoders_overloaded(self, time_s: float) -> bool:
         """Estimate it from the scenario, whatever the cluster declares."""
-        node_count = self._encoder_cores / (
-            self.history.scenario["topology"]["node_cores"] or math.inf
-        )
+        cores = sum(load for (a, b), load in self._encoder_loads.items() if a <= time_s <= b)
+        node_count = cores / (self.history.scenario["topology"]["node_cores"] or math.inf)
         return bool(node_count >= OVERLOAD_THRESHOLD * self.count_surviving_nodes(time_s))
+
+    def _list_encoder_loads(self) -> dict[Interval, float]:
+        """A channel with an end_s counts only while it is on air, and any other at all times."""
+        loads: dict[Interval, float] = defaultdict(float)
+        for channel in self.history.channels.values():
+            start_s, end_s = channel.get("start_s"), channel.get("end_s")
+            interval = (start_s or 0, end_s) if end_s else (-math.inf, math.inf)
+            loads[interval] += sum(channel["encode_cores"])
+        return loads
 
     def find_resume_time(self, channel: str, time_s: float) -> float:
         """Return the next arrival in the lowest rendition, which is never withdrawn."""
@@ -198,7 +215,7 @@ class Timeline:
     def is_withdrawn(self, rendition: RenditionKey, segment: ExpectedSegment) -> bool:
         # A rendition that returns under a new name never gets the segments of its pause.
         end_s = min(segment.arrival_s, segment.due_s + MAX_RECOVERY_S)
-        return self.withdrawals[rendition].overlaps(segment.due_s, end_s)
+        return self._absences[rendition].overlaps(segment.due_s, end_s)
 
     @cached_property
     def steady_segments(self) -> list[tuple[RenditionKey, ExpectedSegment]]:
@@ -206,7 +223,7 @@ class Timeline:
             (rendition, item)
             for rendition in self.renditions
             for item in self.list_timed_segments(rendition)
-            if not self._is_disturbed(item)
+            if item.due_s < self.overload_start_s and not self._is_disturbed(item)
         ]
 
     def list_steady_delays(self) -> list[float]:
@@ -219,8 +236,14 @@ class Timeline:
             item.overlaps(segment.due_s, end_s) for item in (self.fault_windows, self.overload)
         )
 
-    def _find_withdrawals(self) -> dict[RenditionKey, IntervalSet]:
-        intervals: dict[RenditionKey, list[Interval]] = {item: [] for item in self.renditions}
+    def _runs_on_demand(self, rendition: RenditionKey) -> bool:
+        return rendition[1] != "source" and self.history.is_on_demand(rendition[0])
+
+    def _find_absences(self) -> dict[RenditionKey, IntervalSet]:
+        intervals: dict[RenditionKey, list[Interval]] = {
+            item: [(-math.inf, math.inf)] if self._runs_on_demand(item) else []
+            for item in self.renditions
+        }
         for offer in self.history["offer"]:
             offered = set(map(get_base_name, offer["renditions"]))
             for name in self.history.channels[offer["channel"]]["renditions"]:
@@ -231,7 +254,7 @@ class Timeline:
                 elif name in offered and is_open:
                     items[-1] = (items[-1][0], offer["time_s"] + WITHDRAWAL_MARGIN_S)
         for item in self.history["failure"]:
-            if item["request"] != "playlist" or item["code"] not in OVERLOAD_CODES:
+            if item["request"] != "playlist" or item["code"] not in (*OVERLOAD_CODES, IDLE_CODE):
                 continue
             # The lowest rendition is never withdrawn, so a refusal does not excuse its delay.
             if get_base_name(item["rendition"]) != self._get_lowest_name(item["channel"]):
@@ -241,7 +264,9 @@ class Timeline:
         return {rendition: IntervalSet(items) for rendition, items in intervals.items()}
 
     def _get_lowest_name(self, channel: str) -> str:
-        return str(self.history.channels[channel]["renditions"][-1])
+        """Return the rendition that is always there."""
+        index = 0 if self.history.is_on_demand(channel) else -1
+        return str(self.history.channels[channel]["renditions"][index])
 
     def _find_overload(self) -> IntervalSet:
         """Overload is declared by a refusal with an overload code, or a withdrawal."""

@@ -4,8 +4,10 @@ import contextlib
 import math
 import os
 import threading
+import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from operator import add
 from pathlib import Path
 
@@ -15,8 +17,11 @@ from .local_cluster import LocalCluster
 from .recorder import Recorder
 
 THREAD_INTERVAL_S, METRICS_INTERVAL_S = 2, 10
+# On one machine, the level of packets at capacity is found within a short ramp.
+OVERLOAD_METRICS_INTERVAL_S = 4
 # Each further such number of processes lengthens those intervals.
 PROCESSES_PER_INTERVAL = 100
+MAX_CONCURRENT_REQUESTS = 8
 CPU_NAMES = {f"cpu{index}" for index in os.sched_getaffinity(0)}
 CPU_FIELDS = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 METRIC_NAMES = (
@@ -99,13 +104,27 @@ class MetricMeter:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._counters: dict[tuple[int, str], float] = {}  # By pid and series.
+        self._times: dict[int, float] = {}  # Of the last answer, by pid.
+        self._start_time = time.monotonic()
+        self.node_s = 0.0  # The sum over nodes of the time that the last changes cover.
+
+    def _read_metrics(self, node: Json) -> tuple[str, float]:
+        """Return an empty text if `node` does not answer."""
+        try:
+            return self._cluster.send_request(node["id"], "/metrics"), time.monotonic()
+        except BenchError:
+            return "", 0
 
     def measure_changes(self, nodes: list[Json]) -> dict[str, float]:
         """Return the nodes' sum of each gauge, and of each counter's change since the last call."""
         totals: dict[str, float] = defaultdict(float)
-        for node in nodes:
-            with contextlib.suppress(BenchError):
-                text = self._cluster.send_request(node["id"], "/metrics", timeout_s=0.5)
+        with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as executor:
+            answers = list(executor.map(self._read_metrics, nodes))
+        self.node_s = 0
+        for node, (text, answer_time) in zip(nodes, answers):
+            if text:
+                self.node_s += answer_time - self._times.get(node["pid"], self._start_time)
+                self._times[node["pid"]] = answer_time
                 for series, _, value in (line.rpartition(" ") for line in text.splitlines()):
                     if (name := series.partition("{")[0]) in METRIC_NAMES:
                         totals[series] += float(value)
@@ -127,7 +146,9 @@ class UsageSampler:
         interface: str | None = None,
         tunnel_process: str | None = None,
         subject_id: str | None = None,
+        metrics_interval_s: int = METRICS_INTERVAL_S,
     ) -> None:
+        self._metrics_interval_s = metrics_interval_s
         self._local, self._host, self._recorder = local, host, recorder
         self._interface, self._subject_id = interface or "lo", subject_id
         self._other_classes = dict.fromkeys(generator_pids, "vmesh-load")
@@ -181,14 +202,13 @@ class UsageSampler:
     def _record_metrics(self) -> None:
         cluster, meter = self._local.cluster, MetricMeter(self._local.cluster)
         for second, duration_s in self._wait_for_multiples(
-            METRICS_INTERVAL_S * self._interval_factor
+            self._metrics_interval_s * self._interval_factor
         ):
             node_ids = set(cluster.list_healthy_ids("node"))
             nodes = [item for item in self._list_running_processes() if item["id"] in node_ids]
             values = meter.measure_changes(nodes)
-            self._recorder.write_record(
-                "metrics", time_s=second, duration_s=duration_s, values=values
-            )
+            sample = {"time_s": second, "duration_s": duration_s, "node_s": round(meter.node_s, 2)}
+            self._recorder.write_record("metrics", values=values, **sample)
 
     def _record_subject(self) -> None:
         thread_meter, metric_meter = ThreadMeter(), MetricMeter(self._local.cluster)

@@ -242,3 +242,4 @@ class Host:
         )
         header = {"host_index": self._index, "host": self._local.address}
         write_result(self._result_path, header | {"scenario": self._scenario}, records)
+        print_progress(f"the result has {self._result_path.stat().st_size // 1024} KiB")

@@ -8,12 +8,13 @@ from operator import itemgetter, sub
 from pathlib import Path
 from typing import Any
 
-from ..common import SEGMENT_S, Json
+from ..audit_checks import get_peer_count
+from ..common import FAULT_WINDOW_S, SEGMENT_S, Json
 from ..history import SegmentKey, combine_hashes, get_segment_key
 from ..node_logs import create_log_record, read_log_events
 from ..schedule import Schedule
 from ..time_table import TIMELINE_STEP_S
-from ..timeline import is_relay_evidence
+from ..timeline import IntervalSet, is_relay_evidence
 
 # A viewer's first sight of a playlist entry is rounded up to this, so it is never reported early.
 LISTING_STEP_S = 0.05
@@ -21,6 +22,8 @@ STEPS_PER_SEGMENT = round(SEGMENT_S / LISTING_STEP_S)
 ENTRY_FIELDS = ("duration_s", "discontinuity", "target_duration_s")
 FAILURE_FIELDS = ("type", "client", "request", "status", "code", "has_retry_after")
 MAX_FAILURES_PER_S = 3  # Of one kind.
+# If a second has more kinds of failure, the cluster is overloaded, and each kind keeps one.
+MAX_DETAILED_KIND_COUNT = 5
 MAX_STAGE_CHANNEL_COUNT = 60
 STREAM_COUNT_CHANGES = {"stream_opened": 1, "stream_closed": -1}
 
@@ -69,12 +72,14 @@ def limit_failures(failures: list[Json]) -> Iterator[Json]:
     groups: dict[tuple[Any, ...], list[Json]] = defaultdict(list)
     for item in failures:
         groups[(math.floor(item["time_s"]), *(item[name] for name in FAILURE_FIELDS))].append(item)
-    for items in groups.values():
+    kind_counts = Counter(key[0] for key in groups)
+    for (second, *_), items in groups.items():
         items.sort(key=itemgetter("duration_s"), reverse=True)
-        kept = items[:MAX_FAILURES_PER_S]
-        kept[-1]["count"] += sum(item["count"] for item in items[MAX_FAILURES_PER_S:])
+        kept = items[: 1 if kind_counts[second] > MAX_DETAILED_KIND_COUNT else MAX_FAILURES_PER_S]
+        kept[-1]["count"] += sum(item["count"] for item in items[len(kept) :])
         for item in kept:
-            yield item | {name: round(item[name], 3) for name in ("duration_s", "connect_s")}
+            duration_s = math.ceil(100 * item["duration_s"]) / 100
+            yield item | {"duration_s": duration_s, "connect_s": round(item["connect_s"], 1)}
 
 
 def sum_intervals(intervals: list[Json]) -> Iterator[Json]:
@@ -128,7 +133,9 @@ def reduce_logs(
 
     That has the host's first copy of each segment of some channels, and one segment of each
     rendition that a fault's target relayed. Subscriptions are counted per second, and all events
-    per row of the report's timeline."""
+    per row of the report's timeline. Lease requests are kept only in fault windows."""
+    windows = IntervalSet([(item["onset_s"], item["onset_s"] + FAULT_WINDOW_S) for item in faults])
+    fan_in_peaks: dict[tuple[str, str], Json] = {}
     stride = math.ceil(len(schedule.channels) / MAX_STAGE_CHANNEL_COUNT)
     stage_channels = {channel.name for channel in schedule.channels[::stride]}
     stream_changes: Counter[int] = Counter()
@@ -148,6 +155,15 @@ def reduce_logs(
                 continue
             if name in STREAM_COUNT_CHANGES:
                 stream_changes[math.ceil(time_s)] += STREAM_COUNT_CHANGES[name]
+            elif name == "fan_in_peak":
+                peak = fan_in_peaks.get((directory.name, record["channel"]), record)
+                fan_in_peaks[directory.name, record["channel"]] = max(
+                    peak, record, key=get_peer_count
+                )
+            elif name == "checkpoint_received":
+                yield record | {"time_s": 0}  # P12 needs no time.
+            elif name == "lease_requested":
+                yield from [record] if time_s in windows else []
             elif name != "segment_cached":
                 yield record
             elif record["channel"] in stage_channels:
@@ -160,6 +176,7 @@ def reduce_logs(
                         relays[onset_s, record["channel"], record["rendition"]] = record
     yield from first_caches.values()
     yield from relays.values()
+    yield from fan_in_peaks.values()
     yield from warnings.values()
     yield from (
         {"type": "stream_count", "time_s": t, "change": n} for t, n in stream_changes.items()
