@@ -5,7 +5,8 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from . import audit_checks, liveness_checks, part_checks, priority_checks, safety_checks
+from . import liveness_checks
+from .checks import find_violations
 from .common import INFINITE, RETENTION_S, Json, write_json
 from .failover_stages import (
     StageSplitter,
@@ -36,13 +37,6 @@ MAX_EXAMPLES_PER_PROMISE = 50
 MAX_OVERLOAD_LATENESS_MS = 250
 MAX_WAIT_LEAD_S = 3
 REPORTED_FIELDS = ("promise", "time_s", "message")
-
-
-def find_violations(timeline: Timeline) -> list[Violation]:
-    violations = [item for check in safety_checks.CHECKS for item in check(timeline.history)]
-    for module in (liveness_checks, audit_checks, part_checks, priority_checks):
-        violations += [item for check in module.CHECKS for item in check(timeline)]
-    return sorted(violations, key=lambda violation: violation.time_s)
 
 
 def measure_lateness_ms(history: History, record_type: str = "summary") -> float:
