@@ -18,6 +18,7 @@ namespace vmesh {
 //   empty_disk_votes        a restarted replica votes without reconciling
 //   unchecked_evidence      any log of the process that saved the evidence counts as current
 //   merge_keeps_names       a merge keeps the old name for segments that may be uncommitted
+//   stale_policy            a node ignores the policy version that a segment requires
 //   early_expiry            segments expire after a tenth of the retention period
 //   no_final_segment        the partial GOP at the end of a session is dropped
 //   zombie_primary          a deposed primary keeps encoding, and offers its output to replicas and

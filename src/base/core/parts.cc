@@ -13,8 +13,8 @@ std::size_t get_parts_size(const pb::SegmentInfo& info, PartIndex count) {
 
 namespace {
 
-std::shared_ptr<const pb::Segment> create_named_part(MediaId media_id, std::uint32_t generation,
-                                                     std::string body) {
+std::shared_ptr<pb::Segment> create_named_part(MediaId media_id, std::uint32_t generation,
+                                               std::string body) {
   auto part = std::make_shared<pb::Segment>();
   pb::SegmentInfo& info = *part->mutable_info();
   info.set_generation(generation);
@@ -26,7 +26,7 @@ std::shared_ptr<const pb::Segment> create_named_part(MediaId media_id, std::uint
 
 }  // namespace
 
-std::shared_ptr<const pb::Segment> create_part(MediaId media_id, std::string body) {
+std::shared_ptr<pb::Segment> create_part(MediaId media_id, std::string body) {
   return create_named_part(media_id, 0, std::move(body));
 }
 
@@ -35,9 +35,13 @@ std::shared_ptr<const pb::Segment> extract_part(const pb::Segment& segment, Part
   if (index >= static_cast<PartIndex>(info.parts_size())) return nullptr;
   const std::size_t offset = info.parts_offset() + get_parts_size(info, index);
   if (offset > segment.body().size()) return nullptr;
-  return create_named_part(
-      {info.sequence(), index}, info.generation(),
-      segment.body().substr(offset, info.parts(static_cast<int>(index)).size()));
+  auto part =
+      create_named_part({info.sequence(), index}, info.generation(),
+                        segment.body().substr(offset, info.parts(static_cast<int>(index)).size()));
+  if (info.has_policy_version()) {
+    *part->mutable_info()->mutable_policy_version() = info.policy_version();
+  }
+  return part;
 }
 
 }  // namespace vmesh

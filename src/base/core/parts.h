@@ -55,7 +55,7 @@ void set_media_id(Message& message, MediaId media_id) {
 [[nodiscard]] std::size_t get_parts_size(const pb::SegmentInfo& info, PartIndex count);
 
 // The result has no generation: a live edge that lists its digest gives it a name.
-[[nodiscard]] std::shared_ptr<const pb::Segment> create_part(MediaId media_id, std::string body);
+[[nodiscard]] std::shared_ptr<pb::Segment> create_part(MediaId media_id, std::string body);
 // Returns a copy of part `index` of `segment`, with its generation, or null if it has none.
 [[nodiscard]] std::shared_ptr<const pb::Segment> extract_part(const pb::Segment& segment,
                                                               PartIndex index);

@@ -22,7 +22,7 @@ std::uint64_t compute_nonzero_digest(std::string_view data) {
 bool includes_log(const pb::RevocationLog& log, const pb::RevocationLog& prefix) {
   if (log.id() != prefix.id() || count_revocations(log) < count_revocations(prefix)) return false;
   return log.page_count() > prefix.page_count() ||
-         (log.last_page_id() == prefix.last_page_id() &&
+         (log.page_count() == prefix.page_count() && log.last_page_id() == prefix.last_page_id() &&
           std::equal(prefix.viewer_digests().begin(), prefix.viewer_digests().end(),
                      log.viewer_digests().begin()));
 }

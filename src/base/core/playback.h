@@ -24,9 +24,16 @@ inline constexpr int kPageDigestCount = 128;  // Of every RevocationPage.
 [[nodiscard]] inline bool is_signed(const pb::ChannelConfig& config) {
   return config.playback() != pb::PLAYBACK_PUBLIC;
 }
+// True if anybody may watch.
+[[nodiscard]] inline bool is_public(const pb::ChannelConfig& config) {
+  return !is_signed(config) && !config.suspended();
+}
 // True if `playback`, `suspended` and the revocations are equal.
 [[nodiscard]] bool has_same_policy(const pb::ChannelConfig& left, const pb::ChannelConfig& right);
 
+[[nodiscard]] inline bool is_set(const pb::PolicyVersion& version) {
+  return version.channel() != 0 || version.keys() != 0;
+}
 // Sets each field of `version` to the higher of the two.
 void raise_policy_version(pb::PolicyVersion& version, const pb::PolicyVersion& other);
 // Returns the highest version of the segments and parts that `live_edge` lists.

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "core/digest.h"
+#include "core/playback.h"
 
 namespace vmesh {
 namespace {
@@ -54,6 +55,10 @@ bool has_later_change(const pb::ChannelConfig& left, const pb::ChannelConfig& ri
     return true;
   }
   if (left.deleted() || right.deleted()) return false;
+  if (left.creation_id() == right.creation_id() &&
+      (left.policy_version() > right.policy_version() || has_later_revocation(left, right))) {
+    return true;
+  }
   return get_key_stamp(left) > get_key_stamp(right) ||
          (left.id() == right.id() && (left.membership().number() > right.membership().number() ||
                                       left.end_count() > right.end_count()));

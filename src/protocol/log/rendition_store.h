@@ -22,6 +22,10 @@ class RenditionStore {
   void apply_committed(const SavedSegments::Listener& listener);
   // A peer has listed the records up to `index`, so they need no commit record here.
   void observe_listed_index(LogIndex index) { proven_index_ = std::max(proven_index_, index); }
+  void observe_listed_base(const pb::LogBase& base) {
+    observe_listed_index(base.summary().index());
+    assembler_.observe_live_edge(base.live_edge());
+  }
   [[nodiscard]] PendingChanges find_pending_changes() const;
   void handle_tick(Duration retention);
 

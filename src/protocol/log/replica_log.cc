@@ -9,6 +9,7 @@
 #include "core/channel.h"
 #include "core/defects.h"
 #include "log/commit_record.h"
+#include "runtime/policy_store.h"
 
 namespace vmesh::log {
 namespace {
@@ -216,6 +217,11 @@ void ReplicaLog::send_append_reply(const NodeId& writer, Epoch epoch,
   *reply.mutable_incarnations() = environment_.incarnations;
   pb::Message notice = context_.create_message(log_id_);
   *notice.mutable_log()->mutable_sync_notice() = reply;
+  if (store_) {
+    const pb::PolicyVersion version =
+        get_policy_version(context_.get_directory(), log_id_.channel_id);
+    if (is_set(version)) *reply.mutable_policy_version() = version;
+  }
   const Learners learners = environment_.get_learners(log_id_.number);
   // Any two acknowledgements commit. Otherwise the next one or the writer's probe replaces them.
   const Lane lane = learners.is_awaited && needs_reliable_reply_ ? Lane::kStream : Lane::kDatagram;
@@ -302,7 +308,7 @@ void ReplicaLog::handle_copy_reply(const NodeId& source, const pb::CopyReply& re
 }
 
 bool ReplicaLog::adopt_base(const pb::LogBase& base) {
-  if (store_) store_->observe_listed_index(base.summary().index());
+  if (store_) store_->observe_listed_base(base);
   for (const pb::EpochEnd& end : base.epoch_ends()) advance_commit(get_position(end));
   advance_commit(get_position(base.summary()));
   if (base.summary().index() <= records_.get_commit_index()) return true;

@@ -7,6 +7,7 @@
 #include "core/digest.h"
 #include "core/merges.h"
 #include "log/segment_history.h"
+#include "runtime/policy_store.h"
 
 namespace vmesh::log {
 namespace {
@@ -70,6 +71,21 @@ std::uint32_t SegmentAssembler::get_merge_number(const pb::Record& record) const
 std::uint32_t SegmentAssembler::get_generation(const pb::Record& record) const {
   return get_name_generation(get_config(), log_id_.number, record.state().checkpoint(),
                              get_merge_number(record));
+}
+
+void SegmentAssembler::observe_live_edge(const pb::LiveEdge& live_edge) {
+  raise_policy_version(peer_policy_version_, get_policy_version(live_edge));
+}
+
+// The later records include the commit record, which has the versions of a quorum's
+// acknowledgements. Every confirmed change of the policy has reached one member of that quorum.
+void SegmentAssembler::set_policy_version(const RecordLog& records, pb::SegmentInfo& info) const {
+  pb::PolicyVersion version = get_policy_version(*directory_, log_id_.channel_id);
+  raise_policy_version(version, peer_policy_version_);
+  for (LogIndex index = applied_index_; index <= records.get_tail().index; ++index) {
+    raise_policy_version(version, records.get_record(index).policy_version());
+  }
+  if (is_set(version)) *info.mutable_policy_version() = version;
 }
 
 void SegmentAssembler::begin_generation(const pb::Record& record) {
@@ -197,8 +213,12 @@ SegmentPointer SegmentAssembler::add_part(const RecordLog& records) {
   open.set_sequence(get_output_sequence(last));
   open.set_discontinuity_sequence(last.state().checkpoint().discontinuity_sequence());
   if (chunk.has_segment_media()) add_part_media(open, chunk.segment_media());
-  const SegmentPointer part =
+  set_policy_version(records, open);
+  const auto part =
       create_part({open.sequence(), static_cast<PartIndex>(parts_.size())}, std::move(body));
+  if (open.has_policy_version()) {
+    *part->mutable_info()->mutable_policy_version() = open.policy_version();
+  }
   pb::PartInfo& info = *open.add_parts();
   info.set_size(part->body().size());
   info.set_duration_us(chunk.part_end().duration_us());
@@ -236,6 +256,7 @@ SegmentPointer SegmentAssembler::assemble_segment(const RecordLog& records) cons
   info.set_discontinuity_sequence(checkpoint.discontinuity_sequence());
   info.set_size(body.size());
   info.set_digest(compute_digest(body));
+  set_policy_version(records, info);
   if (chunk.has_segment_media() && !info.has_media()) *info.mutable_media() = chunk.segment_media();
   return segment;
 }

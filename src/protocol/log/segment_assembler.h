@@ -11,7 +11,8 @@
 namespace vmesh::log {
 
 // Folds the committed records of a rendition's log into its live edge and its saved segments. Every
-// replica derives the same values from the same records and ChannelConfig.merges.
+// replica derives the same values from the same records and ChannelConfig.merges, except for
+// SegmentInfo.policy_version.
 class SegmentAssembler {
  public:
   struct Step {
@@ -24,6 +25,9 @@ class SegmentAssembler {
 
   // Applies the record after get_applied_index(), which must be committed.
   Step apply_next(const RecordLog& records);
+
+  // A peer's live edge replaces the commit records that this replica lacks.
+  void observe_live_edge(const pb::LiveEdge& live_edge);
 
   [[nodiscard]] LogIndex get_applied_index() const { return applied_index_; }
   [[nodiscard]] const pb::LiveEdge& get_live_edge() const { return live_edge_; }
@@ -49,6 +53,8 @@ class SegmentAssembler {
   [[nodiscard]] SegmentPointer assemble_segment(const RecordLog& records) const;
   [[nodiscard]] std::uint32_t get_merge_number(const pb::Record& record) const;
   [[nodiscard]] std::uint32_t get_generation(const pb::Record& record) const;
+  // Sets the policy version of the segment or part that the last applied record ends.
+  void set_policy_version(const RecordLog& records, pb::SegmentInfo& info) const;
   void begin_generation(const pb::Record& record);
   void add_skipped_range(Sequence end);
   void add_ended_playlist(bool is_paused);
@@ -60,6 +66,7 @@ class SegmentAssembler {
   const Directory* directory_;
   LogId log_id_;
   pb::LiveEdge live_edge_;
+  pb::PolicyVersion peer_policy_version_;
   LogIndex applied_index_;
   LogIndex boundary_index_;            // The chunks of the segment in progress follow this record.
   LogIndex part_boundary_index_;       // Likewise for the part in progress.

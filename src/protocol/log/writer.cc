@@ -7,6 +7,7 @@
 #include "core/cause.h"
 #include "core/channel.h"
 #include "core/defects.h"
+#include "core/playback.h"
 #include "log/commit_record.h"
 #include "log/link_delay.h"
 
@@ -161,6 +162,7 @@ void Writer::send_batch() {
     record.set_epoch(tail_.epoch);
     record.set_index(tail_.index);
     record.set_commit_index(commit_index_);
+    if (is_set(policy_version_)) *record.mutable_policy_version() = policy_version_;
   }
   const bool is_reliable = needs_reliable_replies();
   for (const auto& [node_id, replica] : replicas_) {
@@ -200,6 +202,7 @@ void Writer::handle_append_reply(const NodeId& source, const pb::Message& messag
   }
   if (reply.result() != pb::AppendReply::RESULT_ACCEPTED) return;
 
+  raise_policy_version(policy_version_, reply.policy_version());
   commit_tracker_.add_acknowledgement(source, reply, get_membership());
   if (get_synced_index(source) >= commit_index_) catch_up_source_ = source;
   advance_commit();

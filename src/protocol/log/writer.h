@@ -141,6 +141,8 @@ class Writer final : public LeaseHolder {
   std::uint64_t membership_number_ = 0;
   std::map<NodeId, Replica> replicas_;
   CommitTracker commit_tracker_;
+  // The highest in any acknowledgement. A commit record thus has that of a quorum.
+  pb::PolicyVersion policy_version_;
   MonotonicTime renewal_time_;  // The latest time at which a quorum is known to have renewed.
   std::optional<Status> final_status_;
   TakeoverSlack slack_{log_id_.number};

@@ -62,10 +62,6 @@ pb::ChannelConfig create_archive_config(const pb::ChannelConfig& config,
   return result;
 }
 
-bool is_public(const pb::ChannelConfig& config) {
-  return !is_signed(config) && !config.suspended();
-}
-
 }  // namespace
 
 Directory::Directory() : policy_store_(std::make_unique<PolicyStore>()) {}

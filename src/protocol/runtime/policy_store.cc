@@ -1,5 +1,9 @@
 #include "runtime/policy_store.h"
 
+#include <algorithm>
+
+#include "runtime/directory.h"
+
 namespace vmesh {
 
 bool PolicyStore::merge_keys(const pb::PlaybackKeySet& key_set) {
@@ -16,15 +20,18 @@ bool PolicyStore::add_page(const pb::RevocationPage& page) {
   return true;
 }
 
-void PolicyStore::remove_orphan_pages(const pb::ChannelConfig& config) {
+std::vector<PageId> PolicyStore::remove_orphan_pages(const pb::ChannelConfig& config) {
   const auto channel = page_ids_.find(config.name());
-  if (channel == page_ids_.end()) return;
+  if (channel == page_ids_.end()) return {};
+  std::vector<PageId> removed_ids;
   std::erase_if(channel->second, [&](const auto& log) {
     if (!is_orphan_page(pages_.at(*log.second.begin()), config)) return false;
     for (const PageId page_id : log.second) pages_.erase(page_id);
+    removed_ids.insert(removed_ids.end(), log.second.begin(), log.second.end());
     return true;
   });
   if (channel->second.empty()) page_ids_.erase(channel);
+  return removed_ids;
 }
 
 const pb::RevocationPage* PolicyStore::find_page(PageId page_id) const {
@@ -42,6 +49,21 @@ std::optional<PolicyStore::MissingPage> PolicyStore::find_missing_page(
     }
   }
   return std::nullopt;
+}
+
+pb::PolicyVersion get_policy_version(const Directory& directory, ChannelId channel_id) {
+  const pb::ChannelConfig* config = directory.find_channel(channel_id);
+  if (config != nullptr && get_base_name(config->name()) != config->name()) {
+    config = directory.find_channel(get_base_name(config->name()));
+  }
+  pb::PolicyVersion version;
+  if (config == nullptr) return version;
+  version.set_channel(config->policy_version());
+  if (is_signed(*config)) {
+    version.set_keys(
+        std::max(config->key_set_version(), directory.get_policy_store().get_keys().version()));
+  }
+  return version;
 }
 
 }  // namespace vmesh

@@ -6,8 +6,9 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <unordered_map>
+#include <vector>
 
+#include "core/ids.h"
 #include "core/playback.h"
 
 namespace vmesh {
@@ -16,13 +17,14 @@ namespace vmesh {
 // and from any source, because key sets merge and pages are immutable.
 class PolicyStore {
  public:
-  using PageMap = std::unordered_map<PageId, pb::RevocationPage>;
+  using PageMap = std::map<PageId, pb::RevocationPage>;
 
   // Each returns false if the store already had all of its argument, or the argument is invalid.
   bool merge_keys(const pb::PlaybackKeySet& key_set);
   bool add_page(const pb::RevocationPage& page);
-  // Removes the pages that belong to an earlier channel with the name of `config`.
-  void remove_orphan_pages(const pb::ChannelConfig& config);
+  // Removes the pages that belong to an earlier channel with the name of `config`, and returns
+  // their ids.
+  std::vector<PageId> remove_orphan_pages(const pb::ChannelConfig& config);
 
   [[nodiscard]] const pb::PlaybackKeySet& get_keys() const { return key_set_; }
   [[nodiscard]] std::uint64_t get_key_checksum() const { return key_checksum_; }
@@ -44,5 +46,12 @@ class PolicyStore {
   // By channel name and RevocationLog.id.
   std::map<std::string, std::map<std::uint64_t, std::set<PageId>>, std::less<>> page_ids_;
 };
+
+class Directory;
+
+// Returns the version of the policy that `directory` has for the channel, or for an archive's
+// owner.
+[[nodiscard]] pb::PolicyVersion get_policy_version(const Directory& directory,
+                                                   ChannelId channel_id);
 
 }  // namespace vmesh
