@@ -15,6 +15,8 @@ void add_controller_command(CLI::App& app);
 void add_cluster_command(CLI::App& app);
 void add_backup_commands(CLI::App& cluster_command);  // Adds backup, restore and accept-store.
 void add_channel_command(CLI::App& app);
+void add_viewer_revocation_command(CLI::App& channel_command);
+void add_playback_key_command(CLI::App& app);
 void add_publish_command(CLI::App& app);
 void add_watch_command(CLI::App& app);
 void add_fault_command(CLI::App& app);

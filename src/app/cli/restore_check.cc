@@ -27,6 +27,7 @@ RestoreCheck::RestoreCheck(const Json& backup) {
   if (!backup.is_object()) throw Error("bad_backup", "state is not an object");
   const Json records = {{"nodes", backup.value("nodes", Json::array())},
                         {"channels", backup.value("channels", Json::array())},
+                        {"policy", backup.value("policy", Json::object())},
                         {"protocol_level", backup.value("protocol_level", Json(0))}};
   records_ = control::parse_backup(records.dump());
   authorities_ = read_strings(backup, "authorities");

@@ -83,16 +83,22 @@ void append_processes(const Json& entries, std::string_view role, std::vector<Pr
   }
 }
 
-// Returns the last page of `path`, with the channels of all pages.
+// Returns the last page of `path`, with the channels and revocation pages of all pages.
 Json fetch_pages(std::string_view path, const std::function<Json(const std::string&)>& fetch_page) {
+  const Json::json_pointer revocations_path("/policy/revocation_pages");
   Json channels = Json::array();
+  Json revocations = Json::array();
   for (std::string cursor;;) {
     Json page = fetch_page(fmt::format("{}?limit={}&cursor={}", path, kReadPageSize, cursor));
     const bool has_channels = page.contains("channels");
     if (has_channels) std::ranges::move(page["channels"], std::back_inserter(channels));
+    if (page.contains(revocations_path)) {
+      std::ranges::move(page[revocations_path], std::back_inserter(revocations));
+    }
     cursor = page.value("next_cursor", "");
     if (!cursor.empty()) continue;
     if (has_channels || !channels.empty()) page["channels"] = std::move(channels);
+    if (!revocations.empty()) page[revocations_path] = std::move(revocations);
     return page;
   }
 }
@@ -249,22 +255,50 @@ IdSet AdminClient::collect_revoked_ids(const std::string& required_controller_id
 Json AdminClient::restore_backup(const Json& backup) const {
   for (const Json& id : backup.value("revoked_ids", Json::array()))
     std::ignore = revoke_credentials(id);
-  Json result = Json::object();
-  // A channel is refused until the store has its nodes.
-  for (const std::string kind : {"nodes", "channels"}) {
-    const Json entries = backup.value(kind, Json::array());
-    Json& restored = result["restored_" + kind] = Json::array();
+  Json result = {{"restored_nodes", Json::array()}, {"restored_channels", Json::array()}};
+  const auto restore_page = [&](Json page) {
+    page["protocol_level"] = backup.value("protocol_level", 0U);
+    page["allow_foreign"] = true;
+    const Json reply = send_idempotent_mutation({"POST", "/v1/restore", page.dump()});
+    for (const char* key : {"restored_nodes", "restored_channels"}) {
+      result[key].insert(result[key].end(), reply.at(key).begin(), reply.at(key).end());
+    }
+  };
+  if (const Json::json_pointer path("/policy/playback_keys"); backup.contains(path)) {
+    restore_page({{"policy", {{"playback_keys", backup.at(path)}}}});
+  }
+  // The store takes a channel only after its nodes, and a revocation page only after its channel.
+  for (const char* kind : {"/nodes", "/channels", "/policy/revocation_pages"}) {
+    const Json::json_pointer path(kind);
+    const Json entries = backup.value(path, Json::array());
     for (auto first = entries.begin(); first != entries.end();) {
       const auto last = first + std::min(kRestorePageSize, entries.end() - first);
-      const Json page = {{kind, Json::array_t(std::exchange(first, last), last)},
-                         {"protocol_level", backup.value("protocol_level", 0U)},
-                         {"allow_foreign", true}};
-      const Json names =
-          send_idempotent_mutation({"POST", "/v1/restore", page.dump()}).at("restored_" + kind);
-      restored.insert(restored.end(), names.begin(), names.end());
+      Json page;
+      page[path] = Json::array_t(std::exchange(first, last), last);
+      restore_page(std::move(page));
     }
   }
   return result;
+}
+
+Json AdminClient::create_playback_key(const std::string& body) const {
+  std::ignore = find_ready_controller();  // Without one, the command fails at once.
+  return send_idempotent_mutation({"POST", "/v1/playback-keys", body});
+}
+
+Json AdminClient::list_playback_keys() const {
+  return fetch_from_controllers({.target = "/v1/playback-keys", .timeout = kStoreReadTimeout});
+}
+
+Json AdminClient::delete_playback_key(const std::string& id) const {
+  return send_mutation({.method = "DELETE", .target = "/v1/playback-keys/" + id});
+}
+
+Json AdminClient::revoke_viewers(const std::string& channel,
+                                 const std::vector<std::string>& viewer_ids) const {
+  std::ignore = find_ready_controller();
+  return send_idempotent_mutation({"POST", "/v1/channels/" + channel + "/revocations",
+                                   Json{{"viewer_ids", viewer_ids}}.dump()});
 }
 
 void AdminClient::accept_store() const { send_idempotent_mutation({"POST", "/v1/accept-store"}); }

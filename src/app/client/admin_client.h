@@ -50,7 +50,13 @@ class AdminClient {
   // As create_channel.
   [[nodiscard]] Json rotate_stream_key(const std::string& name,
                                        const std::string& idempotency_key = {}) const;
-  // Returns {"nodes", "channels", "revoked_ids", "authorities"}.
+  // Each returns the response's body.
+  [[nodiscard]] Json create_playback_key(const std::string& body) const;
+  [[nodiscard]] Json list_playback_keys() const;
+  [[nodiscard]] Json delete_playback_key(const std::string& id) const;
+  [[nodiscard]] Json revoke_viewers(const std::string& channel,
+                                    const std::vector<std::string>& viewer_ids) const;
+  // Returns {"nodes", "channels", "policy", "revoked_ids", "authorities"}.
   [[nodiscard]] Json get_backup() const;
   // Waits for a store that accepts a restore, and returns its {"nodes", "channels"}. Returns an
   // empty object if it has no channel.

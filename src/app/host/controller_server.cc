@@ -90,6 +90,10 @@ void ControllerServer::add_routes() {
   add_control_route("POST", "/v1/channels/*/recover", Kind::kRecoverChannel);
   add_control_route("POST", "/v1/channels/*/end", Kind::kEndBroadcast, Access::kBackend);
   add_control_route("POST", "/v1/channels/*/rotate-key", Kind::kRotateKey, Access::kBackend);
+  add_control_route("POST", "/v1/channels/*/revocations", Kind::kRevokeViewers, Access::kBackend);
+  add_control_route("POST", "/v1/playback-keys", Kind::kCreatePlaybackKey, Access::kBackend);
+  add_control_route("GET", "/v1/playback-keys", Kind::kListPlaybackKeys, Access::kBackend);
+  add_control_route("DELETE", "/v1/playback-keys/*", Kind::kDeletePlaybackKey, Access::kBackend);
   add_control_route("GET", "/v1/cluster", Kind::kGetCluster);
   add_control_route("GET", "/v1/primaries", Kind::kListPrimaries);
   add_control_route("POST", "/v1/lifecycle", Kind::kSetLifecycle);
@@ -109,7 +113,8 @@ void ControllerServer::add_control_route(std::string method, std::string path, K
           return respond(net::create_error_reply(
               503, "unavailable", fmt::format("controller={} is revoked; ask another one", id)));
         }
-        const bool needs_key = kind == Kind::kCreateChannel || kind == Kind::kRotateKey;
+        const bool needs_key = kind == Kind::kCreateChannel || kind == Kind::kRotateKey ||
+                               kind == Kind::kCreatePlaybackKey;
         std::string stream_key = needs_key ? security::generate_secret() : std::string();
         responders_[++last_request_id_] = [this, kind, respond](net::AdminReply reply) {
           if (kind == Kind::kGetCluster && reply.status == 200) {

@@ -7,11 +7,13 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "control/backup.h"
 #include "control/change_sync.h"
 #include "control/key_request.h"
 #include "control/lifecycle.h"
+#include "control/playback_key_editor.h"
 
 namespace vmesh::control {
 
@@ -49,6 +51,11 @@ struct AdminOperation {
   LifecycleChange lifecycle_change;
   KeyRequest key;
   PageRequest page;
+  pb::PlaybackKey playback_key;
+  std::optional<KeyDeletionSync> key_sync;
+  std::vector<ViewerDigest> viewer_digests;  // Those that the channel of checked_version lacks.
+  Version checked_version = 0;
+  std::optional<std::size_t> page_count;  // Of the channel, once those digests are in pages.
   std::optional<Restoration> restoration;
   std::optional<ChangeSync> sync;  // Set once the store has the change.
   AdminReply synced_reply;         // Sent when `sync` completes.

@@ -7,6 +7,7 @@
 
 #include "control/admin_json.h"
 #include "control/channel_request.h"
+#include "control/playback_request.h"
 #include "core/channel.h"
 
 namespace vmesh::control {
@@ -44,6 +45,15 @@ void AdminService::handle_request(ControlRequest request) {
       check_name("channel", operation.request.channel);
     } else if (kind == Kind::kListChannels || kind == Kind::kGetBackup) {
       operation.page = parse_page_request(operation.request.query);
+    } else if (kind == Kind::kRevokeViewers) {
+      check_name("channel", operation.request.channel);
+      operation.viewer_digests =
+          parse_revocation_request(std::exchange(operation.request.body, {}));
+    } else if (kind == Kind::kCreatePlaybackKey) {
+      operation.playback_key = parse_key_request(operation.request.body);
+    } else if (kind == Kind::kDeletePlaybackKey) {
+      operation.playback_key.set_id(std::exchange(operation.request.channel, {}));
+      check_key_id(operation.playback_key.id());
     } else if (kind == Kind::kRestoreBackup) {
       operation.restoration.emplace(operation.request.body);
     } else if (kind == Kind::kSetLifecycle) {
@@ -84,6 +94,7 @@ void AdminService::resume_recovery(const std::string& name) {
 
 void AdminService::advance_operations() {
   cluster_.resume_lifecycle_change();
+  revocations_.remove_expired();
   for (auto operation = operations_.begin(); operation != operations_.end();) {
     operation = run_step(operation);
   }
@@ -109,9 +120,14 @@ void AdminService::handle_activation(const NodeId& source, ChannelId channel_id)
 
 void AdminService::handle_sync_response(const NodeId& source, const pb::DirectorySync& response) {
   const auto operation = std::ranges::find_if(operations_, [&](AdminOperation& candidate) {
-    return candidate.sync && candidate.sync->handle_response(source, response);
+    return (candidate.sync && candidate.sync->handle_response(source, response)) ||
+           (candidate.key_sync && candidate.key_sync->handle_response(source, response));
   });
-  if (operation != operations_.end()) run_step(operation);
+  if (operation != operations_.end()) {
+    run_step(operation);
+  } else if (revocations_.handle_sync_response(source, response)) {
+    advance_operations();
+  }
 }
 
 void AdminService::abort_operations(AdminService& successor) {
@@ -138,6 +154,11 @@ std::optional<pb::DirectoryEntries> AdminService::find_changed_entries(
     entries.set_protocol_level(mirror.get_protocol_level());
     return entries;
   }
+  if (operation.request.kind == Kind::kCreatePlaybackKey ||
+      operation.request.kind == Kind::kDeletePlaybackKey) {
+    *entries.mutable_policy()->mutable_playback_keys() = mirror.get_playback_keys();
+    return entries;
+  }
   if (operation.request.kind != Kind::kSetLifecycle) return std::nullopt;
   for (const NodeId& node_id : operation.lifecycle_change.node_ids) {
     *entries.add_nodes() = mirror.find_node(node_id)->record.info();
@@ -162,6 +183,9 @@ std::optional<AdminReply> AdminService::advance_until_synced(AdminOperation& ope
     // Replicas grant leases without a controller, so every quorum needs one that refuses the key.
     std::optional<pb::Membership> membership;
     if (operation.request.kind == Kind::kRotateKey) membership = entries->channels(0).membership();
+    // A segment names the policy version that any replica of its quorum has.
+    if (operation.request.kind == Kind::kRevokeViewers)
+      membership = entries->channels(0).membership();
     if (operation.request.kind == Kind::kDeleteChannel && operation.target) {
       membership = operation.target->config().membership();  // A tombstone has none.
     }
@@ -175,6 +199,13 @@ std::optional<AdminReply> AdminService::advance_until_synced(AdminOperation& ope
                    "etcd has the deletion, but two replicas of channel={} did not save it, "
                    "and may still accept its key until they reach a controller; if they "
                    "are lost for good, the deletion is complete",
+                   operation.request.channel));
+  }
+  if (!operation.sync->lacks_cabinets() && operation.request.kind == Kind::kRevokeViewers) {
+    return create_error_reply(
+        503, Error("unavailable",
+                   "etcd has the revocation, but two replicas of channel={} did not save it, so a "
+                   "node without a controller may still serve the viewer; repeat the request",
                    operation.request.channel));
   }
   if (!operation.sync->lacks_cabinets()) {
@@ -246,6 +277,7 @@ std::optional<AdminReply> AdminService::advance_operation(AdminOperation& operat
     return AdminReply{200, format_backup(mirror, operation.page)};
   if (request.kind == Kind::kListChannels)
     return AdminReply{200, format_channel_list(mirror, operation.page)};
+  if (request.kind == Kind::kListPlaybackKeys) return playback_keys_.list_keys();
   if (age >= kOperationTimeout) {
     return create_error_reply(503,
                               Error("unavailable",
@@ -269,6 +301,9 @@ std::optional<AdminReply> AdminService::advance_operation(AdminOperation& operat
   }
   if (request.kind == Kind::kSetLifecycle) return cluster_.advance_lifecycle_change(operation);
   if (request.kind == Kind::kFinalizeUpgrade) return cluster_.advance_upgrade();
+  if (request.kind == Kind::kCreatePlaybackKey) return playback_keys_.advance_creation(operation);
+  if (request.kind == Kind::kDeletePlaybackKey) return playback_keys_.advance_deletion(operation);
+  if (request.kind == Kind::kRevokeViewers) return revocations_.advance_revocation(operation);
   if (!mirror.can_write_channel(request.channel)) return std::nullopt;
   const pb::ChannelRecord* stored = mirror.find_channel(request.channel);
   if (request.kind == Kind::kCreateChannel) return creator_.advance_creation(operation, stored);

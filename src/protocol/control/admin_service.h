@@ -7,6 +7,7 @@
 #include "control/channel_editor.h"
 #include "control/channel_recovery.h"
 #include "control/cluster_editor.h"
+#include "control/revocation_editor.h"
 
 namespace vmesh::control {
 
@@ -52,6 +53,8 @@ class AdminService {
   ChannelRecovery recovery_{context_, state_, creator_};
   ChannelEditor editor_{context_, state_};
   ClusterEditor cluster_{context_, state_, verifier_};
+  PlaybackKeyEditor playback_keys_{context_, state_};
+  RevocationEditor revocations_{context_, state_};
   std::list<AdminOperation> operations_;
 };
 

@@ -9,6 +9,7 @@
 #include "control/upgrade.h"
 #include "core/channel.h"
 #include "core/write_stamp.h"
+#include "runtime/policy_store.h"
 
 namespace vmesh::control {
 namespace {
@@ -41,7 +42,12 @@ bool has_changes(const Directory& directory, const pb::DirectoryEntries& entries
     const auto known = table.find(key);
     return known != table.end() && !has_later_change(entry, known->second.get_message());
   };
-  return std::ranges::all_of(entries.nodes(),
+  const PolicyStore& store = directory.get_policy_store();
+  const auto has_page = [&](const pb::RevocationPage& page) {
+    return store.find_page(page.id()) != nullptr;
+  };
+  return std::ranges::all_of(entries.policy().revocation_pages(), has_page) &&
+         std::ranges::all_of(entries.nodes(),
                              [&](const pb::NodeInfo& node) {
                                return has_entry(directory.get_nodes(), node.id(), node);
                              }) &&
@@ -297,6 +303,7 @@ void Agent::apply_entries(const pb::DirectoryEntries& entries) {
   apply_protocol_level(entries.protocol_level());
   for (const pb::NodeInfo& node : entries.nodes()) directory.update_node(node);
   for (const pb::ChannelConfig& config : entries.channels()) directory.update_channel(config);
+  if (entries.has_policy()) directory.update_policy(entries.policy());
   for (const pb::NodeInfo& node : entries.controllers()) controllers_.update_controller(node);
 }
 
@@ -328,6 +335,11 @@ bool Agent::load_entries(const pb::DirectorySnapshot::Entries& entries) {
   for (const std::string& bytes : entries.channels()) {
     if (!config.ParseFromString(bytes)) return false;
     directory.update_channel(config);
+  }
+  pb::PolicyEntries policy;
+  for (const std::string& bytes : entries.policy()) {
+    if (!policy.ParseFromString(bytes)) return false;
+    directory.update_policy(policy);
   }
   for (const pb::NodeInfo& info : entries.controllers()) controllers_.update_controller(info);
   return true;

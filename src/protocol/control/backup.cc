@@ -3,11 +3,13 @@
 #include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
+#include <charconv>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <utility>
 #include <vector>
 
+#include "control/playback_records.h"
 #include "control/record_merge.h"
 #include "control/store_import.h"
 #include "core/channel.h"
@@ -54,6 +56,7 @@ void check_fields(const pb::ChannelConfig& config) {
   }
   require_field(config.deleted() || config.stream_key_hash().size() == hash_stream_key("").size(),
                 name, "stream_key_hash");
+  check_order_fields(name, std::max(config.policy_version(), config.key_set_version()), {});
   require_field(config.end_count() <= kMaxEndCount, name, "end_count");
   for (const pb::RenditionConfig& rendition : config.renditions()) {
     const std::set<NodeId> ids(rendition.candidates().begin(), rendition.candidates().end());
@@ -114,14 +117,35 @@ void check_origin(const pb::Backup& page, const StoredRecords& stored) {
               "the backup's, set allow_foreign=true");
 }
 
+// The revocation pages follow the channels, under a cursor that is above every name. Returns the
+// next cursor.
+std::string add_revocation_pages(const StoreMirror& mirror, const PageRequest& request,
+                                 pb::Backup& backup) {
+  PageId first_id = 0;
+  if (const std::string& cursor = request.cursor; cursor.starts_with('~')) {
+    std::from_chars(cursor.data() + 1, cursor.data() + cursor.size(), first_id);
+  }
+  const PolicyStore::PageMap& pages = mirror.get_policy_store().get_pages();
+  std::size_t count = 0;
+  for (auto page = pages.lower_bound(first_id); page != pages.end(); ++page) {
+    if (count++ == request.limit) return '~' + std::to_string(page->first);
+    *backup.mutable_policy()->add_revocation_pages() = page->second;
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string format_backup(const StoreMirror& mirror, const PageRequest& request) {
   pb::Backup backup;
   backup.set_protocol_level(mirror.get_protocol_level());
-  const ChannelPage page = select_page(mirror, request, [](const auto&) { return true; });
+  ChannelPage page = select_page(mirror, request, [](const auto&) { return true; });
   for (const pb::ChannelRecord* record : page.records) *backup.add_channels() = record->config();
+  if (page.next_cursor.empty()) page.next_cursor = add_revocation_pages(mirror, request, backup);
   if (page.next_cursor.empty()) {
+    if (mirror.get_playback_keys().version() != 0) {
+      *backup.mutable_policy()->mutable_playback_keys() = mirror.get_playback_keys();
+    }
     for (const auto& [node_id, node] : mirror.get_nodes()) *backup.add_nodes() = node.record.info();
   }
   google::protobuf::util::JsonPrintOptions options;
@@ -153,6 +177,10 @@ pb::Backup parse_backup(const std::string& json) {
     }
     check_fields(node);
   }
+  if (const auto error = find_entry_error(backup.policy())) {
+    throw Error("bad_backup", "{}", error->get_message());
+  }
+  check_order_fields("playback_keys", backup.policy().playback_keys().version(), {});
   return backup;
 }
 
@@ -225,7 +253,10 @@ std::optional<std::string> Restoration::advance_writes(ClusterState& state, Stor
     state.get_mirror().raise_protocol_level(level);
     return std::nullopt;
   }
-  if (!restore_nodes(state, verifier) || !restore_channels(state, verifier)) return std::nullopt;
+  if (!restore_nodes(state, verifier) || !restore_playback_keys(state, verifier) ||
+      !restore_channels(state, verifier) || !import_pages(backup_.policy(), state.get_mirror())) {
+    return std::nullopt;
+  }
   return nlohmann::json{{"restored_nodes", restored_nodes_},
                         {"restored_channels", restored_channels_},
                         {"stored_channel_count", state.get_mirror().get_channels().size()}}
@@ -246,6 +277,16 @@ bool Restoration::restore_nodes(ClusterState& state, StoreVerifier& verifier) {
     state.restore_node(create_merged_record(node, mirror));
   }
   return is_complete;
+}
+
+bool Restoration::restore_playback_keys(ClusterState& state, StoreVerifier& verifier) const {
+  StoreMirror& mirror = state.get_mirror();
+  const pb::PlaybackKeySet& key_set = backup_.policy().playback_keys();
+  if (!has_later_change(key_set, mirror.get_playback_keys())) return true;
+  if (verifier.ensure_era_above(key_set.version())) {
+    mirror.write_playback_keys(merge_key_sets(mirror.get_playback_keys(), key_set));
+  }
+  return false;
 }
 
 bool Restoration::restore_channels(ClusterState& state, StoreVerifier& verifier) {

@@ -50,6 +50,7 @@ class Restoration {
 
  private:
   [[nodiscard]] bool restore_nodes(ClusterState& state, StoreVerifier& verifier);
+  [[nodiscard]] bool restore_playback_keys(ClusterState& state, StoreVerifier& verifier) const;
   [[nodiscard]] bool restore_channels(ClusterState& state, StoreVerifier& verifier);
 
   pb::Backup backup_;

@@ -115,6 +115,7 @@ void ClusterState::apply_channel_change(const std::string& name) {
   update_model_channel(entry->second.record);
   index_.update_channel(entry->second, context_.get_time());
   const pb::ChannelConfig& config = entry->second.record.config();
+  required_key_set_version_ = std::max(required_key_set_version_, config.key_set_version());
   context_.get_tombstones().add_tombstone(config);
   if (context_.get_tombstones().find_tombstone(config) != nullptr) revived_names_.insert(name);
 }
@@ -170,6 +171,24 @@ void ClusterState::restore_tombstones() {
     if (mirror_.can_write_channel(name)) restore_channel(create_merged_record(*tombstone, mirror_));
     return false;
   });
+}
+
+void ClusterState::maintain_playback_records() {
+  constexpr std::size_t kMaxErasedPageCount = 64;
+  const bool lacks_keys = required_key_set_version_ > mirror_.get_playback_keys().version();
+  if ((!lacks_keys && mirror_.get_orphan_page_ids().empty()) || !mirror_.is_verified() ||
+      !playback_throttle_.try_acquire(context_.get_time(), 1s) || get_min_new_generation() != 0) {
+    return;
+  }
+  if (lacks_keys && required_key_set_version_ <= mirror_.get_version()) {
+    mirror_.write_playback_keys(mirror_.get_playback_keys());
+  }
+  std::size_t erased_count = 0;
+  for (const PageId page_id : mirror_.get_orphan_page_ids()) {
+    if (monitor_.get_channel_owner(page_id) != context_.get_id()) continue;
+    mirror_.erase_page(page_id);
+    if (++erased_count == kMaxErasedPageCount) break;
+  }
 }
 
 bool ClusterState::has_uploaded(const NodeId& node_id) const {

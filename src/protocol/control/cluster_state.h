@@ -54,6 +54,9 @@ class ClusterState {
   void restore_channel(const pb::ChannelRecord& record);
   // Starts a write for each stored channel of which this controller has read a tombstone.
   void restore_tombstones();
+  // Erases the revocation pages of deleted channels, and replaces a lost version of the playback
+  // keys that a channel requires.
+  void maintain_playback_records();
   // True if the store has every change that the node knew when the store's era started.
   [[nodiscard]] bool has_uploaded(const NodeId& node_id) const;
   // Returns a generation above all that a lost store can have confirmed without this one knowing.
@@ -89,6 +92,8 @@ class ClusterState {
   LoadModel model_;
   StoreIndex index_;
   bool has_loaded_ = false;
+  Version required_key_set_version_ = 0;  // The highest of any channel.
+  Throttle playback_throttle_;
   // The mirror's count of node changes when enough nodes were last found to have uploaded.
   std::uint64_t uploaded_change_count_ = 0;
   std::set<std::string> revived_names_;              // The store has undone their deletion.

@@ -75,6 +75,7 @@ class ControllerCore::Services {
     nodes_.handle_tick();
     handle_store_change();
     repair_.handle_tick();
+    state_.maintain_playback_records();
   }
 
   void handle_message(const NodeId& source, const pb::ControlMessage& message) {

@@ -48,6 +48,10 @@ struct ControlRequest {
     kRestoreBackup,
     kAcceptStore,
     kFinalizeUpgrade,
+    kRevokeViewers,
+    kCreatePlaybackKey,  // Its session secret derives from `stream_key`.
+    kListPlaybackKeys,
+    kDeletePlaybackKey,  // `channel` is the key's id.
   };
 
   RequestId request_id = 0;  // Not 0.

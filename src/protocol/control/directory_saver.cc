@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/policy_store.h"
+
 namespace vmesh::control {
 namespace {
 
@@ -12,6 +14,19 @@ constexpr double kSaveBytesPerSecond = 20'000;
 // A save that takes this long may have failed, so the next one is complete.
 constexpr Duration kSaveTimeout = 5s;
 constexpr int kMaxChunkEntryCount = 256;
+
+void add_playback_keys(const PolicyStore& store, pb::DirectorySnapshot::Entries& entries) {
+  if (store.get_keys().version() == 0) return;
+  pb::PolicyEntries policy;
+  *policy.mutable_playback_keys() = store.get_keys();
+  entries.add_policy(policy.SerializeAsString());
+}
+
+void add_page(const pb::RevocationPage& page, pb::DirectorySnapshot::Entries& entries) {
+  pb::PolicyEntries policy;
+  *policy.add_revocation_pages() = page;
+  entries.add_policy(policy.SerializeAsString());
+}
 
 }  // namespace
 
@@ -97,6 +112,13 @@ std::string DirectorySaver::serialize_directory(const pb::DirectorySnapshot& hea
     chunk.AppendToString(&bytes);
     entries.Clear();
   }
+  add_playback_keys(directory.get_policy_store(), entries);
+  for (const auto& [id, page] : directory.get_policy_store().get_pages()) {
+    add_page(page, entries);
+    if (entries.policy_size() < kMaxChunkEntryCount) continue;
+    chunk.AppendToString(&bytes);
+    entries.Clear();
+  }
   chunk.AppendToString(&bytes);
   return bytes;
 }
@@ -111,6 +133,11 @@ std::string DirectorySaver::serialize_changes(const Directory::Keys& keys,
     entries.add_nodes(directory.get_nodes().at(id).get_bytes());
   for (const std::string& name : keys.channel_names) {
     entries.add_channels(directory.get_channels().at(name).get_bytes());
+  }
+  const PolicyStore& store = directory.get_policy_store();
+  if (keys.has_playback_keys) add_playback_keys(store, entries);
+  for (const PageId page_id : keys.page_ids) {
+    if (const pb::RevocationPage* page = store.find_page(page_id)) add_page(*page, entries);
   }
   return increment.SerializeAsString();
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/channel.h"
+#include "runtime/policy_store.h"
 
 namespace vmesh::control {
 namespace {
@@ -30,6 +31,10 @@ void DirectoryUploader::create_pages(StoreEra era) {
     if (entries->nodes_size() == kMaxPageEntryCount) entries = add_page();
     entries->add_nodes()->ParseFromString(node.get_bytes());
   }
+  const PolicyStore& store = context_.get_directory().get_policy_store();
+  if (store.get_keys().version() != 0) {
+    *entries->mutable_policy()->mutable_playback_keys() = store.get_keys();
+  }
   const std::ptrdiff_t node_page_count = std::ssize(pages_);
   entries = add_page();
   for (const auto& [name, config] : context_.get_directory().get_channels()) {
@@ -37,10 +42,19 @@ void DirectoryUploader::create_pages(StoreEra era) {
     if (entries->channels_size() == kMaxPageEntryCount) entries = add_page();
     entries->add_channels()->ParseFromString(config.get_bytes());
   }
+  // It ignores a revocation page until it has the page's channel.
+  const std::ptrdiff_t record_page_count = std::ssize(pages_);
+  int revocation_page_count = 0;
+  for (const auto& [page_id, page] : store.get_pages()) {
+    if (revocation_page_count++ % kMaxPageEntryCount == 0) entries = add_page();
+    *entries->mutable_policy()->add_revocation_pages() = page;
+  }
   // In different orders, the nodes make the controllers write different keys.
   const auto channel_pages = pages_.begin() + node_page_count;
   std::ranges::sort(pages_.begin(), channel_pages, {}, &pb::DirectoryUpload::token);
-  std::ranges::sort(channel_pages, pages_.end(), {}, &pb::DirectoryUpload::token);
+  const auto revocation_pages = pages_.begin() + record_page_count;
+  std::ranges::sort(channel_pages, revocation_pages, {}, &pb::DirectoryUpload::token);
+  std::ranges::sort(revocation_pages, pages_.end(), {}, &pb::DirectoryUpload::token);
 }
 
 void DirectoryUploader::send_page() {

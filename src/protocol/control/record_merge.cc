@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "core/playback.h"
 #include "core/stream_key.h"
 
 namespace vmesh::control {
@@ -18,6 +19,31 @@ Stamp correct_stamp(Stamp stored, Stamp other, StoreEra era) {
   const bool is_later =
       era != 0 && get_version_era(stored.second) == era && get_version_era(other.second) != era;
   return is_later && stored.first != 0 ? raise_stamp(stored, other) : stored;
+}
+
+// `replaced` is the same channel. `version` is the store's.
+void continue_policy(const pb::ChannelConfig& replaced, pb::ChannelConfig& config,
+                     Version version) {
+  config.set_creation_id(replaced.creation_id());
+  merge_revocations(replaced, config);  // A recovery writes an earlier copy of the record.
+  config.set_policy_version(has_same_policy(replaced, config)
+                                ? replaced.policy_version()
+                                : std::max(replaced.policy_version(), version) + 1);
+}
+
+// A node that has a policy version must have every change that a lower one stands for.
+void merge_policies(const pb::ChannelConfig& stored, const pb::ChannelConfig& other,
+                    pb::ChannelConfig& merged, StoreEra era) {
+  merge_revocations(stored, merged);
+  merge_revocations(other, merged);
+  const std::uint64_t version = std::max(stored.policy_version(), other.policy_version());
+  const auto is_outdated = [&](const pb::ChannelConfig& config) {
+    return config.policy_version() == version && !has_same_policy(config, merged);
+  };
+  merged.set_policy_version(is_outdated(stored) || is_outdated(other)
+                                ? std::max(version, create_version(era, 0)) + 1
+                                : version);
+  merged.set_key_set_version(std::max(stored.key_set_version(), other.key_set_version()));
 }
 
 }  // namespace
@@ -42,6 +68,12 @@ void stamp_changes(const pb::ChannelRecord* previous, pb::ChannelConfig& config,
   set_stamp(*config.mutable_key_stamp(), changes_key ? now : key_stamp);
   config.set_min_next_generation(replaced.min_next_generation());
   config.set_first_id(config.id() == get_first_id(replaced) ? 0 : get_first_id(replaced));
+  if (config.deleted()) return;
+  if (is_established && !replaced.deleted()) {
+    continue_policy(replaced, config, now.second);
+  } else {
+    config.set_creation_id(config.id());
+  }
 }
 
 void stamp_changes(const pb::NodeInfo* previous, pb::NodeInfo& node, Stamp now) {
@@ -77,6 +109,9 @@ pb::ChannelConfig merge_records(pb::ChannelConfig stored, const pb::ChannelConfi
   set_stamp(*merged.mutable_identity_stamp(),
             std::max(get_identity_stamp(stored), get_identity_stamp(other)));
   set_stamp(*merged.mutable_key_stamp(), std::max(get_key_stamp(stored), get_key_stamp(other)));
+  if (are_live && stored.creation_id() == other.creation_id()) {
+    merge_policies(stored, other, merged, era);
+  }
   merged.set_version(create_version(era, 0));
   return merged;
 }

@@ -8,6 +8,7 @@
 #include "control/cluster_state.h"
 #include "control/key_request.h"
 #include "control/placement.h"
+#include "control/playback_records.h"
 #include "control/record_merge.h"
 #include "core/channel.h"
 #include "core/host.h"
@@ -130,6 +131,7 @@ std::optional<Error> find_entry_error(const pb::ChannelConfig& config,
         std::pair(has_valid_survivors(membership), "survivors"),
         std::pair(has_valid_merges(config, config.merges()), "merges"),
         std::pair(has_valid_archives(config), "archives"),
+        std::pair(has_valid_revocations(config), "revocation_logs"),
         std::pair(has_valid_settings(config), "renditions, codec or retention_ms")}) {
     if (!is_valid) return Error("bad_channel", "channel={} has invalid {}", config.name(), field);
   }
@@ -210,6 +212,10 @@ bool import_entries(const pb::DirectoryEntries& entries, StoreMirror& mirror) {
     } else if (config.version() <= mirror.get_version()) {
       mirror.import_channel(create_merged_record(config, mirror));
     }
+  }
+  if (entries.has_policy() && !find_entry_error(entries.policy())) {
+    is_complete &= import_key_set(entries.policy().playback_keys(), mirror);
+    is_complete &= import_pages(entries.policy(), mirror);
   }
   return is_complete;
 }

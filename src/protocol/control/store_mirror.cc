@@ -39,6 +39,17 @@ std::uint32_t parse_number(const std::string& value) {
   return number;
 }
 
+std::string create_page_key(PageId page_id) {
+  return fmt::format("{}{:016x}", kPageKeyPrefix, page_id);
+}
+
+std::optional<PageId> parse_page_key(const std::string& key) {
+  if (!key.starts_with(kPageKeyPrefix)) return std::nullopt;
+  PageId page_id = 0;
+  std::from_chars(key.data() + kPageKeyPrefix.size(), key.data() + key.size(), page_id, 16);
+  return page_id;
+}
+
 StoreEra find_era(const std::vector<StoreEntry>& entries) {
   const auto entry = std::ranges::find(entries, kEraKey, &StoreEntry::key);
   return entry == entries.end() ? 0 : parse_number(entry->value);
@@ -214,6 +225,12 @@ void StoreMirror::apply_entry(const StoreEntry& entry) {
     lifecycle_ = {{}, entry.revision, context_.get_time()};
     if (!lifecycle_.record.ParseFromString(entry.value)) lifecycle_.record.Clear();
     complete_version(lifecycle_.record, entry.revision);
+  } else if (const auto page_id = parse_page_key(entry.key);
+             page_id || entry.key == kPlaybackKeysKey) {
+    keys_by_revision_.erase(previous_revision);
+    if (page_id ? apply_page(*page_id, entry.value) : apply_playback_keys(entry)) {
+      keys_by_revision_[entry.revision] = entry.key;
+    }
   } else if (const auto name = remove_prefix(entry.key, kChannelKeyPrefix)) {
     const pb::ChannelRecord* previous = find_channel(*name);
     const bool existed = previous != nullptr && !previous->config().deleted();
@@ -223,6 +240,7 @@ void StoreMirror::apply_entry(const StoreEntry& entry) {
     if (!record->config().deleted()) ++channel_count_;
     complete_version(*record->mutable_config(), entry.revision);
     update_checksum(channels_.at(*name), record->config());
+    remove_orphan_pages(record->config());
     if (!record->stream_key_salt().empty()) {
       record->mutable_config()->set_stream_key_salt(record->stream_key_salt());
       record->clear_stream_key_salt();
@@ -237,6 +255,30 @@ void StoreMirror::apply_entry(const StoreEntry& entry) {
     pb::NodeInfo* controller = update(controllers_, *controller_id, changes_.controllers);
     if (controller != nullptr) controller->set_version(create_version(era_, entry.revision));
   }
+}
+
+bool StoreMirror::apply_playback_keys(const StoreEntry& entry) {
+  pb::PlaybackKeySet key_set;
+  if (!key_set.ParseFromString(entry.value)) return false;
+  complete_version(key_set, entry.revision);
+  checksum_ += compute_checksum(key_set) - compute_checksum(playback_keys_);
+  playback_keys_ = std::move(key_set);
+  return true;
+}
+
+bool StoreMirror::apply_page(PageId page_id, const std::string& value) {
+  orphan_page_ids_.erase(page_id);
+  pb::RevocationPage page;
+  if (!page.ParseFromString(value) || page.id() != page_id) return false;
+  policy_store_.add_page(page);
+  if (const pb::ChannelRecord* record = find_channel(page.channel())) {
+    remove_orphan_pages(record->config());
+  }
+  return true;
+}
+
+void StoreMirror::remove_orphan_pages(const pb::ChannelConfig& config) {
+  for (const PageId id : policy_store_.remove_orphan_pages(config)) orphan_page_ids_.insert(id);
 }
 
 const StoreMirror::Entry<pb::NodeRecord>* StoreMirror::find_node(const NodeId& node_id) const {
@@ -284,6 +326,10 @@ void StoreMirror::write_channel(pb::ChannelRecord record, std::function<void()> 
   config.set_version(create_version(era_, 0));
   const pb::ChannelRecord* previous = find_channel(config.name());
   stamp_changes(previous, config, create_stamp());
+  // A new replica may not have been among the nodes that confirmed a key's deletion.
+  if (is_signed(config)) {
+    config.set_key_set_version(std::max(config.key_set_version(), playback_keys_.version()));
+  }
   // A lost write may have given the next number to other replicas.
   const std::uint64_t number = config.membership().number();
   if (previous != nullptr && previous->config().id() == config.id() &&
@@ -303,6 +349,21 @@ void StoreMirror::import_channel(const pb::ChannelRecord& record, std::function<
   enqueue_write(create_key(kChannelKeyPrefix, record.config().name()), record.SerializeAsString(),
                 std::move(on_commit));
 }
+
+void StoreMirror::import_playback_keys(const pb::PlaybackKeySet& key_set) {
+  enqueue_write(std::string(kPlaybackKeysKey), key_set.SerializeAsString());
+}
+
+void StoreMirror::write_playback_keys(pb::PlaybackKeySet key_set, std::function<void()> on_commit) {
+  key_set.set_version(create_version(era_, 0));
+  enqueue_write(std::string(kPlaybackKeysKey), key_set.SerializeAsString(), std::move(on_commit));
+}
+
+void StoreMirror::write_page(const pb::RevocationPage& page) {
+  enqueue_write(create_page_key(page.id()), page.SerializeAsString());
+}
+
+void StoreMirror::erase_page(PageId page_id) { enqueue_write(create_page_key(page_id), ""); }
 
 void StoreMirror::write_controller(const pb::NodeInfo& controller) {
   enqueue_write(create_key(kControllerKeyPrefix, controller.id()), controller.SerializeAsString());
@@ -409,6 +470,11 @@ pb::ReportResponse StoreMirror::create_delta(Revision from_revision) const {
       *entries->add_channels() = channels_.at(*name).record.config();
     } else if (const auto node_id = remove_prefix(key, kNodeKeyPrefix)) {
       *entries->add_nodes() = nodes_.at(*node_id).record.info();
+    } else if (key == kPlaybackKeysKey) {
+      *entries->mutable_policy()->mutable_playback_keys() = playback_keys_;
+    } else if (const auto page_id = parse_page_key(key)) {
+      const pb::RevocationPage* page = policy_store_.find_page(*page_id);
+      if (page != nullptr) *entries->mutable_policy()->add_revocation_pages() = *page;
     } else {
       *entries->add_controllers() = controllers_.at(key.substr(kControllerKeyPrefix.size())).record;
     }

@@ -14,6 +14,7 @@
 #include "control/store_watcher.h"
 #include "control/upgrade.h"
 #include "core/write_stamp.h"
+#include "runtime/policy_store.h"
 
 namespace vmesh::control {
 
@@ -21,6 +22,9 @@ inline constexpr std::string_view kNodeKeyPrefix = "nodes/";
 inline constexpr std::string_view kChannelKeyPrefix = "channels/";
 inline constexpr std::string_view kControllerKeyPrefix = "controllers/";
 inline constexpr std::string_view kLifecycleKey = "lifecycle";
+inline constexpr std::string_view kPlaybackKeysKey = "playback_keys";
+// The value is empty once the page's channel is deleted.
+inline constexpr std::string_view kPageKeyPrefix = "revocations/";
 inline constexpr std::size_t kMaxNodeCount = 20'000;
 inline constexpr std::size_t kMaxChannelCount = 200'000;  // Without deleted ones.
 // Includes tombstones, which every process keeps, so that no name reuses a generation.
@@ -57,6 +61,11 @@ class StoreMirror {
   [[nodiscard]] const Table<pb::ChannelRecord>& get_channels() const { return channels_; }
   [[nodiscard]] const Table<pb::NodeInfo>& get_controllers() const { return controllers_; }
   [[nodiscard]] const Entry<pb::LifecycleRecord>& get_lifecycle() const { return lifecycle_; }
+  [[nodiscard]] const pb::PlaybackKeySet& get_playback_keys() const { return playback_keys_; }
+  // Has the revocation pages, except those of deleted channels, and no keys.
+  [[nodiscard]] const PolicyStore& get_policy_store() const { return policy_store_; }
+  // The pages of deleted channels that the store still has.
+  [[nodiscard]] const std::set<PageId>& get_orphan_page_ids() const { return orphan_page_ids_; }
   [[nodiscard]] std::size_t get_channel_count() const { return channel_count_; }  // Not deleted.
   // Rises with each change of a node's record.
   [[nodiscard]] std::uint64_t get_node_change_count() const { return node_change_count_; }
@@ -107,6 +116,10 @@ class StoreMirror {
   // unknown. An imported record keeps its stamps, and its version unless that has only an era.
   void import_node(const pb::NodeRecord& record, std::function<void()> on_commit = {});
   void import_channel(const pb::ChannelRecord& record, std::function<void()> on_commit = {});
+  void import_playback_keys(const pb::PlaybackKeySet& key_set);
+  void write_playback_keys(pb::PlaybackKeySet key_set, std::function<void()> on_commit = {});
+  void write_page(const pb::RevocationPage& page);
+  void erase_page(PageId page_id);
   void write_controller(const pb::NodeInfo& controller);
   void write_lifecycle(pb::LifecycleRecord record);
   void write_era(StoreEra era);
@@ -156,12 +169,19 @@ class StoreMirror {
   void start_writes();
   void fail_write(const std::string& key);
   void apply_entry(const StoreEntry& entry);
+  // Each returns false if the value is malformed or empty.
+  bool apply_playback_keys(const StoreEntry& entry);
+  bool apply_page(PageId page_id, const std::string& value);
+  void remove_orphan_pages(const pb::ChannelConfig& config);
 
   ControllerContext& context_;
   Table<pb::NodeRecord> nodes_;
   Table<pb::ChannelRecord> channels_;
   Table<pb::NodeInfo> controllers_;
   Entry<pb::LifecycleRecord> lifecycle_;
+  pb::PlaybackKeySet playback_keys_;
+  PolicyStore policy_store_;
+  std::set<PageId> orphan_page_ids_;
   std::uint64_t checksum_ = 0;  // See ReportResponse.checksum.
   std::map<std::string, Revision, std::less<>> revisions_by_key_;
   std::map<Revision, std::string> keys_by_revision_;
