@@ -1,5 +1,6 @@
 // Plays the channel that the URL /play/CHANNEL names, and joins again after any fatal error. The
-// query may have relative=1, behind a proxy, and hold_back=SECONDS, for a low-latency channel.
+// query may have relative=1, behind a proxy; hold_back=SECONDS, for a low-latency channel; and
+// token=JWT, for a signed one.
 
 import { BufferControl } from "./player-buffer.js";
 import { HLS_CONFIG, isNodeFailure, resumeLoading } from "./player-config.js";
@@ -21,6 +22,12 @@ const BROADCAST_CHECK_JITTER_MS = 6000;
 const END_MARGIN_S = 0.5;
 const OFF_AIR_STATUS = ["Off air", "secondary"];
 const SYNTHETIC_STATUS = ["This channel has synthetic frames, not video", "error"];
+const REFUSAL_TEXTS = {
+  channel_suspended: "This channel is suspended",
+  token_required: "This channel needs a token",
+  token_expired: "The token has expired",
+};
+const REFUSED_REJOIN_DELAY_MS = 4000; // In addition to the usual delay.
 
 const [, pathPrefix, channel] = location.pathname.match(/^(.*)\/play\/([^/]*)/);
 const pageQuery = new URLSearchParams(location.search);
@@ -30,6 +37,7 @@ const quality = document.getElementById("quality");
 const nodeUrls = [location.origin + pathPrefix];
 let hls = null;
 let admissionToken = null; // Of the variant URLs. With it, an overloaded node admits a new join.
+let sessionPath = ""; // "_SESSION/" of the variant URLs. With it, a join needs no unexpired token.
 let rewindDistance = null; // From the live edge, at which a join starts. Null joins without rewind.
 let chosenRendition = null; // Without its generation. Null selects automatically.
 let stallCount = 0;
@@ -61,7 +69,8 @@ function getBaseName(url) {
 }
 
 function getJoinUrl() {
-  const url = new URL(`${nodeUrls[0]}/live/${channel}/index.m3u8`);
+  const url = new URL(`${nodeUrls[0]}/live/${channel}/${sessionPath}index.m3u8`);
+  if (!sessionPath && pageQuery.has("token")) url.searchParams.set("token", pageQuery.get("token"));
   if (admissionToken) url.searchParams.set("admitted", admissionToken);
   if (rewindDistance !== null) url.searchParams.set("rewind", 1);
   if (pageQuery.get("relative") === "1") url.searchParams.set("relative", 1);
@@ -71,7 +80,7 @@ function getJoinUrl() {
 // Moves the node of a playlist's or segment's `url` to `index` of nodeUrls, unless it is before that.
 function addNode(url, index) {
   const { origin, pathname } = new URL(url);
-  const nodeUrl = origin + pathname.split("/").slice(0, -4).join("/");
+  const nodeUrl = origin + pathname.replace(/\/live\/[^/]+(\/_[^/]+)?(\/[^/]+){2}$/, "");
   const oldIndex = nodeUrls.indexOf(nodeUrl);
   if (oldIndex > index) nodeUrls.splice(oldIndex, 1);
   if (oldIndex < 0 || oldIndex > index) nodeUrls.splice(index, 0, nodeUrl);
@@ -82,9 +91,18 @@ function selectNextNode() {
   nodeUrls.push(nodeUrls.shift());
 }
 
+function isRefusal(error) {
+  return [401, 403].includes(error.response?.code);
+}
+
 function describeFailure(error) {
+  const body = error.networkDetails?.response ?? "";
   const isEmpty = error.details === Hls.ErrorDetails.LEVEL_EMPTY_ERROR;
-  if (isEmpty || error.networkDetails?.response?.includes?.('"off_air"')) return OFF_AIR_STATUS;
+  if (isEmpty || body.includes?.('"off_air"')) return OFF_AIR_STATUS;
+  if (isRefusal(error)) {
+    const code = Object.keys(REFUSAL_TEXTS).find((name) => body.includes?.(`"${name}"`));
+    return [REFUSAL_TEXTS[code] ?? "Not authorized to watch this channel", "error"];
+  }
   if (error.response?.code === 404) return ["No such channel", "error"];
   if (error.response?.code === 503) return ["Service unavailable, retrying", "warning"];
   return [`Reconnecting after ${error.details}`, "warning"];
@@ -158,7 +176,8 @@ function drawRejoinDelayMs() {
 
 function handleError(_, error) {
   if (isNodeFailure(error)) schedule(restoreChoice);
-  if (!error.fatal) return;
+  // Every other rendition and node would refuse too.
+  if (!error.fatal && !isRefusal(error)) return;
   if (isNodeFailure(error) && bufferControl.getBufferedSeconds() > MIN_RETRY_BUFFER_S) {
     schedule(() => resumeLoading(hls), RETRY_DELAY_MS);
     return;
@@ -168,7 +187,9 @@ function handleError(_, error) {
     // An overloaded node refuses rewind before live playback.
     rewindDistance = [410, 503].includes(error.response?.code) ? null : getRewindDistance();
     stopPlayback(...describeFailure(error));
-    setTimeout(joinChannel, drawRejoinDelayMs());
+    // The token may outlast the session, as when the channel was created again.
+    if (error.networkDetails?.response?.includes?.('"invalid_session"')) sessionPath = "";
+    setTimeout(joinChannel, drawRejoinDelayMs() + (isRefusal(error) ? REFUSED_REJOIN_DELAY_MS : 0));
   });
 }
 
@@ -294,7 +315,9 @@ function joinChannel(replacementText = null) {
   hls.on(Hls.Events.ERROR, handleError);
   hls.on(Hls.Events.MANIFEST_LOADED, (_, { levels }) => {
     for (const level of levels) addNode(level.url, 1);
-    admissionToken = new URL(levels[0].url).searchParams.get("admitted");
+    const { pathname, searchParams } = new URL(levels[0].url);
+    admissionToken = searchParams.get("admitted");
+    sessionPath = pathname.match(/\/(_[^/]+\/)[^/]+\/[^/]+$/)?.[1] ?? "";
   });
   hls.on(Hls.Events.MANIFEST_PARSED, handleLevels);
   hls.once(Hls.Events.LEVEL_LOADED, checkEdgeAge);

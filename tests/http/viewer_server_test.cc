@@ -7,9 +7,11 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "delivery/access/access_policy.h"
 #include "delivery/serving/steering_snapshot.h"
 #include "support/blocking_queue.h"
 #include "support/tcp_client.h"
+#include "support/token_signer.h"
 
 namespace vmesh::http {
 namespace {
@@ -64,6 +66,70 @@ class ViewerServerTest : public testing::Test {
   test::BlockingQueue<ViewerRequest> held_requests_;
   std::optional<ViewerServer> server_;
 };
+
+// The channel "held" is signed.
+class SignedViewerServerTest : public ViewerServerTest {
+ protected:
+  SignedViewerServerTest() {
+    pb::ChannelConfig config;
+    config.set_name("held");
+    pb::PlaybackKeySet key_set;
+    pb::PlaybackKey& key = *key_set.add_keys();
+    key.set_id("main");
+    key.set_public_key_pem(signer_.format_public_key());
+    key.set_session_secret("secret");
+    policy_ = std::make_shared<delivery::AccessPolicy>(
+        1, config, std::make_shared<delivery::KeyRing>(key_set, delivery::KeyRing()),
+        RevokedViewers());
+  }
+
+  TokenSigner signer_;
+  delivery::AccessPolicyPointer policy_;
+  const std::string path_ =
+      "/live/held/" + format_session(delivery::create_session("secret", {"held"}, 0, 0)) + '/';
+};
+
+TEST_F(SignedViewerServerTest, RepeatsAJoinAfterAChallengeAndClosesAfterARefusedToken) {
+  TcpClient client(start_server({.thread_count = 1}));
+  const std::string token =
+      signer_.sign_token({{"alg", "ES256"}, {"kid", "main"}}, {{"sub", "held"}, {"exp", 1e12}});
+  client.send_request("GET", "/live/held/index.m3u8?token=" + token);
+  answer_held_request({.status = 401, .policy = policy_});
+  const ViewerRequest repeated = held_requests_.pop();
+  EXPECT_TRUE(repeated.is_authorized);
+  get_server().execute({.request_id = repeated.request_id,
+                        .status = 200,
+                        .body = create_body("http://a/live/held/720p/playlist.m3u8\n"),
+                        .policy = policy_});
+  EXPECT_EQ(client.read_response().body, "http://a" + path_ + "720p/playlist.m3u8\n");
+  EXPECT_EQ(client.fetch_target("/live/held/index.m3u8?token=a" + token).status, 401);
+  EXPECT_EQ(client.read_until_closed(), "");
+  EXPECT_EQ(get_server().get_statistics().core_requests_total, 2);
+}
+
+TEST_F(SignedViewerServerTest, ChecksEachViewerOfASharedResponse) {
+  const std::uint16_t port = start_server({.thread_count = 1});
+  TcpClient viewer(port);
+  TcpClient intruder(port);
+  // Neither request is checked on arrival, since the channel may still be public.
+  viewer.send_request("GET", path_ + "720p/5.seg");
+  const ViewerRequest request = held_requests_.pop();
+  intruder.send_request("GET", kHeldSegment);
+  get_server().execute({.request_id = request.request_id,
+                        .status = 200,
+                        .body = create_body("media"),
+                        .etag = "tag",
+                        .policy = policy_});
+  EXPECT_EQ(viewer.read_response().body, "media");
+  EXPECT_EQ(intruder.read_response().status, 401);
+  // The connection that had a session has no claim without it.
+  EXPECT_EQ(viewer.fetch_target(kHeldSegment).status, 401);
+
+  viewer.send_request("GET", path_ + "720p/playlist.m3u8");
+  answer_held_request(
+      {.status = 307, .location = "http://b/live/held/720p/playlist.m3u8", .policy = policy_});
+  EXPECT_EQ(viewer.read_response().fields["Location"], "http://b" + path_ + "720p/playlist.m3u8");
+}
 
 TEST_F(ViewerServerTest, ReleasesBodyAboveBudgetAndResumesItAfterRefusal) {
   const auto expected = create_large_body();

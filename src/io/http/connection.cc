@@ -94,7 +94,7 @@ bool Connection::run_step() {
     case State::kReading:
       return read_request();
     case State::kResponseReady:
-      return released_body_ ? resume_response() : start_response();
+      return handle_response();
     case State::kWriting:
       return write_response(unsent_header_);
     case State::kBodyReleased:
@@ -163,8 +163,17 @@ void Connection::handle_request(Request request) {
   deadline_ = MonotonicTime::max();  // The coalescer enforces response_timeout.
   if (request_options_.method == Method::kOptions) return set_response(render_preflight_response());
   if (auto page = find_player_response(request.target)) return set_response(std::move(page));
+  request_resource(request.target, /*is_repeated=*/false);
+}
+
+void Connection::request_resource(std::string_view target, bool is_repeated) {
   try {
-    Resource resource = parse_resource(request.target);
+    Resource resource = parse_resource(target);
+    if (is_repeated) {
+      resource.is_authorized = true;
+    } else if (auto refusal = access_.check_request(context_.access_gate, target, resource)) {
+      return set_response(std::move(refusal));
+    }
     resource.secure = tls_ != nullptr;
     if (should_deflect(resource)) {
       return set_response(render_error(
@@ -187,7 +196,7 @@ ResponsePointer Connection::find_steering_response(const Resource& resource) {
   const delivery::SteeringSnapshot* snapshot = context_.steering_snapshot.get();
   if (resource.kind != ViewerRequest::Kind::kSteering || snapshot == nullptr ||
       snapshot->deletion_count != context_.shared->cache_generation ||
-      !snapshot->channels.contains(resource.channel)) {
+      (!resource.is_authorized && !snapshot->channels.contains(resource.channel))) {
     return nullptr;
   }
   const ViewerRequest request{.kind = resource.kind,
@@ -212,6 +221,17 @@ bool Connection::should_deflect(const Resource& resource) {
 void Connection::reject_input(int status, const Error& error) {
   request_options_ = {};
   set_response(render_error(status, error));
+}
+
+bool Connection::handle_response() {
+  response_ = access_.filter_response(context_.access_gate, std::move(response_));
+  if (!response_) {
+    state_ = State::kAwaitingResponse;
+    request_resource(access_.get_target(), /*is_repeated=*/true);
+    return true;
+  }
+  if (response_->ends_connection) request_options_.keep_alive = false;
+  return released_body_ ? resume_response() : start_response();
 }
 
 bool Connection::start_response() {

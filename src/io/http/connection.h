@@ -18,6 +18,7 @@
 #include "http/request_coalescer.h"
 #include "http/socket_backlog.h"
 #include "http/tls_session.h"
+#include "http/viewer_access.h"
 #include "http/viewer_server.h"
 #include "system/system.h"
 
@@ -67,6 +68,7 @@ struct ConnectionContext {
   std::vector<char> read_buffer = std::vector<char>(4096);
   std::string header_buffer;
   TlsBuffers tls_buffers;
+  delivery::AccessGate access_gate;
   delivery::SteeringSnapshotPointer steering_snapshot;  // May be null.
   std::mt19937_64 random{generate_seed()};
   SendBatch send_batch;  // Its tags are WaiterIds.
@@ -135,6 +137,7 @@ class Connection {
   bool establish_tls();
   bool read_request();
   bool handle_input(std::string_view& input);
+  bool handle_response();
   bool start_response();
   bool write_response(std::string_view header);
   bool start_batched_write(std::string_view response);
@@ -150,6 +153,8 @@ class Connection {
   void hold_or_release_body();
   void release_response();
   void handle_request(Request request);
+  // A request that `is_repeated` has passed a challenge of the core.
+  void request_resource(std::string_view target, bool is_repeated);
   // Returns null unless `resource` is a steering request that needs no core request.
   [[nodiscard]] ResponsePointer find_steering_response(const Resource& resource);
   [[nodiscard]] bool should_deflect(const Resource& resource);
@@ -166,6 +171,7 @@ class Connection {
   MonotonicTime deadline_;
   std::string input_;  // An incomplete request, or pipelined ones.
   RequestOptions request_options_;
+  ViewerAccess access_;
   ResponsePointer response_;
   BodyBudget::Reservation body_reservation_;
   std::unique_ptr<ReleasedBody> released_body_;

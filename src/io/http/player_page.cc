@@ -24,6 +24,7 @@ ResponsePointer render_asset(const web::Asset& asset) {
       .status_line = "HTTP/1.1 200 OK\r\n",
       .fields =
           fmt::format("Content-Type: {}\r\nX-Content-Type-Options: nosniff\r\n"
+                      "Referrer-Policy: no-referrer\r\n"  // The page's URL may have a token.
                       "Content-Security-Policy: {}\r\nCache-Control: no-cache\r\nETag: {}\r\n",
                       asset.content_type, kSecurityPolicy, etag),
       .body = std::make_shared<const std::string>(asset.body),

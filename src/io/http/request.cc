@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "core/channel.h"
+#include "delivery/access/session.h"
 
 namespace vmesh::http {
 namespace {
@@ -135,7 +136,10 @@ Resource parse_playlist_query(Resource resource, std::string_view query) {
     resource.omits_parts |= value == kNoPartsParameter;
     resource.is_relative |= value == kRelativeParameter;
     has_rewind |= value == kRewindParameter;
-    if (resource.kind == ViewerRequest::Kind::kJoin) continue;
+    if (resource.kind == ViewerRequest::Kind::kJoin) {
+      if (remove_prefix(value, "token=")) resource.token = value;
+      continue;
+    }
     const std::string_view name = take_token(value, '=');
     if (name == "_HLS_msn") resource.sequence = parse_directive(name, value);
     if (name == "_HLS_part") resource.part_index = limit_part_index(parse_directive(name, value));
@@ -150,14 +154,10 @@ Resource parse_playlist_query(Resource resource, std::string_view query) {
   return resource;
 }
 
-std::optional<Resource> match_path(std::string_view path, std::string_view query) {
+// `path` is relative to the channel.
+std::optional<Resource> match_channel_path(std::string_view channel, std::string_view path,
+                                           std::string_view query) {
   using Kind = ViewerRequest::Kind;
-  if (remove_prefix(path, "http://") || remove_prefix(path, "https://")) {
-    path.remove_prefix(std::min(path.find('/'), path.size()));
-  }
-  if (!remove_prefix(path, "/live/")) return std::nullopt;
-  const std::string_view channel = take_token(path, '/');
-  if (!is_valid_name(channel)) return std::nullopt;
   if (path == "index.m3u8") {
     return parse_playlist_query({Kind::kJoin, channel, {}, std::nullopt, query}, query);
   }
@@ -179,6 +179,20 @@ std::optional<Resource> match_path(std::string_view path, std::string_view query
   }
   if (!sequence || (path != "seg" && path != "m4s")) return std::nullopt;
   resource.fragmented_mp4 = path == "m4s";
+  return resource;
+}
+
+std::optional<Resource> match_path(std::string_view path, std::string_view query) {
+  if (remove_prefix(path, "http://") || remove_prefix(path, "https://")) {
+    path.remove_prefix(std::min(path.find('/'), path.size()));
+  }
+  if (!remove_prefix(path, "/live/")) return std::nullopt;
+  const std::string_view channel = take_token(path, '/');
+  if (!is_valid_name(channel)) return std::nullopt;
+  const std::string_view session =
+      path.starts_with(delivery::kSessionPrefix) ? take_token(path, '/') : std::string_view();
+  std::optional<Resource> resource = match_channel_path(channel, path, query);
+  if (resource) resource->session = session;
   return resource;
 }
 
@@ -207,9 +221,9 @@ std::optional<Request> parse_request(std::string_view input) {
 }
 
 Resource get_resource(const ViewerRequest& request) {
-  return {request.kind,        request.channel,        request.rendition,  request.sequence,
-          request.query,       request.fragmented_mp4, request.secure,     request.part_index,
-          request.omits_parts, request.rewind,         request.is_relative};
+  return {request.kind,        request.channel,        request.rendition,   request.sequence,
+          request.query,       request.fragmented_mp4, request.secure,      request.part_index,
+          request.omits_parts, request.rewind,         request.is_relative, request.is_authorized};
 }
 
 Resource parse_resource(std::string_view target) {

@@ -68,7 +68,11 @@ struct Resource {
   bool omits_parts = false;
   std::optional<RewindQuery> rewind;
   bool is_relative = false;
-  std::string_view admitting_node;  // Only the connection uses it.
+  bool is_authorized = false;  // Not part of the target: ViewerAccess sets it.
+  // Only the connection uses these.
+  std::string_view admitting_node;
+  std::string_view session;               // The path's component, with its prefix.
+  std::optional<std::string_view> token;  // Of a join.
 };
 
 // The result refers to `request`.

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/beast/http/status.hpp>
 #include <iterator>
 
@@ -49,6 +50,15 @@ std::string_view get_content_fields(ContentKind kind) {
   }
 }
 
+// A shared cache would serve them to a viewer that has since been revoked.
+std::string get_private_fields(ContentKind kind) {
+  if (kind == ContentKind::kSegment || kind == ContentKind::kMp4) {
+    return boost::replace_first_copy(std::string(get_content_fields(kind)), "public", "private");
+  }
+  return std::string(
+      get_content_fields(kind == ContentKind::kSteering ? kind : ContentKind::kPlaylist));
+}
+
 bool has_control_character(std::string_view text) {
   return std::ranges::any_of(text, [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; });
 }
@@ -65,6 +75,7 @@ std::shared_ptr<SharedResponse> create_response(int status,
 
 void append_error_fields(SharedResponse& response, int retry_after_s) {
   response.fields += kErrorFields;
+  if (response.status == 401) response.fields += "WWW-Authenticate: Bearer\r\n";
   if (response.status == 405) response.fields += "Allow: GET, HEAD, OPTIONS\r\n";
   if (response.status == 503) {
     response.fields += fmt::format("Retry-After: {}\r\n", std::max(retry_after_s, 1));
@@ -123,12 +134,21 @@ ResponsePointer render_response(const ViewerRequest& request, const ViewerRespon
                               response.status});
   }
   const auto rendered = create_response(response.status, response.body);
+  rendered->policy = response.policy;
+  rendered->has_channel_urls = response.status == 200
+                                   ? request.kind == ViewerRequest::Kind::kJoin ||
+                                         request.kind == ViewerRequest::Kind::kSteering
+                                   : !response.location.empty();
   if (response.status != 200) {
     append_error_fields(*rendered, response.retry_after_s);
     if (!response.location.empty()) rendered->fields += "Location: " + response.location + "\r\n";
     return rendered;
   }
-  rendered->fields += get_content_fields(kind);
+  if (response.policy) {
+    rendered->fields += get_private_fields(kind);
+  } else {
+    rendered->fields += get_content_fields(kind);
+  }
   rendered->gzip_body = response.gzip_body;
   if (response.gzip_body) rendered->fields += "Vary: Accept-Encoding\r\n";
   rendered->accepts_ranges = kind == ContentKind::kSegment || kind == ContentKind::kMp4;

@@ -34,7 +34,10 @@ struct SharedResponse {
   std::shared_ptr<const std::string> gzip_body;
   std::string etag;  // With quotes.
   bool accepts_ranges = false;
-  std::optional<ViewerRequest> segment_request;  // Set if repeating it gives the same body.
+  std::optional<ViewerRequest> segment_request;          // Set if repeating it gives the same body.
+  std::shared_ptr<const delivery::AccessPolicy> policy;  // See ViewerResponse.
+  bool has_channel_urls = false;  // They need the viewer's session. See ViewerAccess.
+  bool ends_connection = false;
 };
 using ResponsePointer = std::shared_ptr<const SharedResponse>;
 

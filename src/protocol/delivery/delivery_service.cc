@@ -98,7 +98,13 @@ void DeliveryService::handle_message(const NodeId& source, pb::Message message) 
   streams_.run_updates();
 }
 
+void DeliveryService::handle_policy_request(const NodeId& source, const pb::Message& message) {
+  access_.handle_request(source, *context_.get_directory().find_channel(message.channel_id()),
+                         message.policy_request());
+}
+
 void DeliveryService::handle_channel_change(ChannelId channel_id) {
+  access_.handle_channel_change(channel_id);
   streams_.update_route(channel_id);
   responder_.handle_channel_change(channel_id);
   variant_reader_.handle_change(channel_id);
@@ -120,6 +126,7 @@ void DeliveryService::handle_tick() {
     streams_.remove_expired();
     join_router_.remove_expired();
     peer_limiter_.remove_expired();
+    access_.remove_expired();
   }
   streams_.run_updates();
 }
@@ -129,6 +136,7 @@ void DeliveryService::fill_report(pb::NodeReport& report) const { overload_.fill
 void DeliveryService::dispatch_request(const ViewerRequest& request,
                                        const pb::ChannelConfig& config,
                                        MonotonicTime arrival_time) {
+  if (!access_.admit_request(request, config)) return;
   overload_.register_ladder(config);
   if (request.kind == ViewerRequest::Kind::kInitialization && config.codec() == pb::CODEC_H264) {
     context_.emit(create_initialization_response(request));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "delivery/access/access_controller.h"
 #include "delivery/admission/join_router.h"
 #include "delivery/overload/overload_manager.h"
 #include "delivery/relay/origin.h"
@@ -23,6 +24,9 @@ class DeliveryService {
   void handle_request(const ViewerRequest& request);
   // If message.channel_id is set, the directory has that channel and message.log_number is valid.
   void handle_message(const NodeId& source, pb::Message message);
+  void handle_policy_request(const NodeId& source, const pb::Message& message);
+  // Call with the effects of each input, before any of them is executed.
+  void filter_responses(std::vector<Effect>& effects) { access_.filter_responses(effects); }
   // At `time`, the log core got a heartbeat of a lease from `source`, or a reply to one.
   void handle_heartbeat(const NodeId& source, MonotonicTime time, bool has_release) {
     join_router_.handle_heartbeat(source, time, has_release);
@@ -71,6 +75,7 @@ class DeliveryService {
   Origin origin_;
   StreamTable streams_;
   OverloadManager overload_;
+  AccessController access_{context_, streams_};
   MediaResponder responder_;
   VariantReader variant_reader_;
   JoinRouter join_router_;

@@ -10,6 +10,10 @@ constexpr Duration kResendInterval = 40ms;
 }  // namespace
 
 bool ConfigExchange::handle_message(const NodeId& source, const pb::Message& message) {
+  if (message.has_policy_entries()) {
+    context_.get_directory().update_policy(message.policy_entries());
+    return false;
+  }
   if (message.has_config()) {
     const pb::ChannelConfig& update = message.config();
     const pb::ChannelConfig* known = context_.get_directory().find_channel(update.id());

@@ -94,6 +94,7 @@ class DeliveryCore::Services {
     std::vector<Effect> effects = context_.drain_effects([this](pb::Message message) {
       handle_message(context_.get_node_id(), std::move(message));
     });
+    delivery_.filter_responses(effects);
     if (std::ranges::any_of(effects, is_channel_message)) port_monitor_.record_send();
     if (status_throttle_.try_acquire(context_.get_time(), kStatusInterval)) {
       DeliveryStatus status{.client_time = client_time_,
@@ -131,10 +132,10 @@ class DeliveryCore::Services {
 
   void handle_message(const NodeId& source, pb::Message message) {
     if (message.has_config()) return forward_config(std::move(message));
-    if (message.channel_id() == 0 || !config_exchange_.handle_message(source, message) ||
-        !message.has_delivery()) {
-      return;
-    }
+    if (message.has_policy_entries()) return forward_policy(std::move(message));
+    if (message.channel_id() == 0 || !config_exchange_.handle_message(source, message)) return;
+    if (message.has_policy_request()) return delivery_.handle_policy_request(source, message);
+    if (!message.has_delivery()) return;
     const ChannelId channel_id = message.channel_id();
     client_time_ = context_.get_time();
     if (!message.delivery().to_origin() || mirror_.use_channel(channel_id)) {
@@ -156,6 +157,11 @@ class DeliveryCore::Services {
         !forwarded_configs_.emplace(config.id(), config.version()).second) {
       return;
     }
+    requests_.push_request(ConfigReceived{std::move(message)});
+  }
+
+  void forward_policy(pb::Message message) {
+    if (requests_.get_request_count() >= kMaxWaitingConfigCount) return;
     requests_.push_request(ConfigReceived{std::move(message)});
   }
 

@@ -27,6 +27,7 @@ def start_proxy(vmesh, directory, node, backup_node, directives=""):
         "192.0.2.1:8080": f"{node['host']}:{node['http_port']}",
         "192.0.2.2:8080": f"{backup_node['host']}:{backup_node['http_port']}",
         "/var/lib/nginx/vmesh": "cache",
+        "/var/log/nginx/": "",
         "listen 8000": "listen 127.0.0.1:8000",
         "# rewrite": "rewrite",
     }.items():

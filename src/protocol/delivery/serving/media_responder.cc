@@ -11,6 +11,7 @@
 #include "core/digest.h"
 #include "core/merge_archive.h"
 #include "core/merges.h"
+#include "core/playback.h"
 #include "core/rendition_names.h"
 #include "delivery/relay/messages.h"
 #include "delivery/serving/playlist.h"
@@ -68,10 +69,12 @@ ViewerResponse create_shed(const ViewerRequest& request) {
 }
 
 ViewerResponse create_body_response(const ViewerRequest& request, const SegmentPointer& segment) {
-  return {.request_id = request.request_id,
-          .status = kStatusOk,
-          .body = {segment, &segment->body()},
-          .etag = encode_hex(segment->info().digest())};
+  ViewerResponse response{.request_id = request.request_id,
+                          .status = kStatusOk,
+                          .body = {segment, &segment->body()},
+                          .etag = encode_hex(segment->info().digest())};
+  require_policy(response, segment->info().policy_version());
+  return response;
 }
 
 ViewerResponse create_segment_response(const ViewerRequest& request, std::uint32_t generation,
@@ -309,7 +312,11 @@ MediaResponder::Decision MediaResponder::decide_response(HeldRequest& held, Stre
     return check_timeout(held, ReadBarrier::kTimeout, "this node has not learned of a merge");
   }
   if (held.request.kind == ViewerRequest::Kind::kPlaylist) {
-    return decide_playlist(held, stream, config);
+    Decision response = decide_playlist(held, stream, config);
+    if (response && response->status == kStatusOk) {
+      require_policy(*response, get_policy_version(*stream.find_live_edge()));
+    }
+    return response;
   }
   Decision response = decide_segment(held, stream, config, results);
   // The new name exists only once a primary has committed a record after the merge.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 namespace vmesh::delivery {
@@ -10,6 +11,12 @@ ViewerResponse create_text_response(const ViewerRequest& request, std::string te
   return {.request_id = request.request_id,
           .status = kStatusOk,
           .body = std::make_shared<const std::string>(std::move(text))};
+}
+
+void require_policy(ViewerResponse& response, const pb::PolicyVersion& version) {
+  PolicyVersion& required = response.required_policy;
+  required = {std::max(required.channel, version.channel()),
+              std::max(required.keys, version.keys())};
 }
 
 ViewerResponse create_error_response(const ViewerRequest& request, int status,

@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "proto/playback.pb.h"
 #include "runtime/viewer.h"
 
 namespace vmesh::delivery {
@@ -15,6 +16,9 @@ inline constexpr int kStatusGone = 410;
 inline constexpr int kStatusUnavailable = 503;
 
 [[nodiscard]] ViewerResponse create_text_response(const ViewerRequest& request, std::string text);
+
+// Raises response.required_policy to `version`.
+void require_policy(ViewerResponse& response, const pb::PolicyVersion& version);
 
 // The JSON message is `reason`, then the request's channel, rendition and sequence. A 503 response
 // has retry_after_s = 1.

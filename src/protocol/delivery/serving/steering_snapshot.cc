@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/host.h"
+#include "core/playback.h"
 
 namespace vmesh::delivery {
 namespace {
@@ -31,8 +32,11 @@ const SteeringNode* SteeringNodes::find_node(const NodeId& node_id) const {
 }
 
 const SteeringSnapshot& SteeringCache::add_channel(const std::string& channel) {
-  if (find_snapshot() && snapshot_->channels.contains(channel)) return *snapshot_;
   const Directory& directory = context_.get_directory();
+  const pb::ChannelConfig* added = directory.find_channel(channel);
+  const bool is_restricted = added != nullptr && !is_public(*added);
+  if (find_snapshot() && (is_restricted || snapshot_->channels.contains(channel)))
+    return *snapshot_;
   SteeringSnapshot snapshot = snapshot_ ? *snapshot_ : SteeringSnapshot();
   if (!has_current_nodes()) snapshot.nodes = std::make_shared<const SteeringNodes>(context_);
   node_change_count_ = directory.get_node_change_count();
@@ -41,10 +45,10 @@ const SteeringSnapshot& SteeringCache::add_channel(const std::string& channel) {
       directory.get_deletion_count()) {
     std::erase_if(snapshot.channels, [&](const std::string& name) {
       const pb::ChannelConfig* config = directory.find_channel(name);
-      return config == nullptr || !config->initialized();
+      return config == nullptr || !config->initialized() || !is_public(*config);
     });
   }
-  snapshot.channels.insert(channel);
+  if (!is_restricted) snapshot.channels.insert(channel);
   snapshot_ = std::make_shared<const SteeringSnapshot>(std::move(snapshot));
   return *snapshot_;
 }

@@ -30,7 +30,8 @@ struct SteeringNodes {
   std::vector<SteeringNode> nodes;  // By id.
 };
 
-// Lets the viewer threads answer the steering requests of `channels`. Immutable.
+// Lets the viewer threads answer the steering requests of `channels`, which are public, and of
+// authorized viewers. Immutable.
 struct SteeringSnapshot {
   std::shared_ptr<const SteeringNodes> nodes;
   std::set<std::string, std::less<>> channels;
@@ -44,7 +45,7 @@ class SteeringCache {
  public:
   explicit SteeringCache(const Context& context) : context_(context) {}
 
-  // `channel` is initialized. Returns a current snapshot that has it.
+  // `channel` is initialized. Returns a current snapshot, which has it if it is public.
   const SteeringSnapshot& add_channel(const std::string& channel);
   // Returns null unless the snapshot is current.
   [[nodiscard]] SteeringSnapshotPointer find_snapshot() const;
