@@ -106,7 +106,9 @@ void Auditor::observe_message(const NodeHost& node, const SendMessage& send) {
 }
 
 void Auditor::observe_stored_segment(const StoreSegment& store) {
-  const pb::ChannelConfig& config = *find_channel(store.key.log_id.channel_id);
+  const pb::ChannelConfig* owner = find_channel(store.key.log_id.channel_id);
+  if (owner == nullptr) return;  // The replica has not heard of the channel's deletion yet.
+  const pb::ChannelConfig& config = *owner;
   const pb::SegmentInfo& info = store.segment->info();
   const std::string name = format_name(config, store.key, info);
   history_->record_segment({config.name(), name}, store.key.sequence, store.segment->body());

@@ -350,6 +350,14 @@ void FaultInjector::inject_publisher_fault(Duration duration) {
             [&broadcaster] { broadcaster.start_session(); });
 }
 
+void FaultInjector::cut_from_controllers(const NodeHost& node, Duration duration) {
+  Partition partition{.inside = {node.get_address()}, .blocks_clients = false};
+  for (const Cabinet& cabinet : cluster_.get_cabinets()) {
+    partition.outside.insert(cabinet.controller->get_address());
+  }
+  add_partition(node.get_id() + " is cut from the controllers", std::move(partition), duration);
+}
+
 void FaultInjector::inject_any_fault() {
   const Target target = draw_target();
   const Duration duration = draw_fault_duration();
@@ -360,6 +368,9 @@ void FaultInjector::inject_any_fault() {
                  random.draw_duration(0s, duration));
   }
   if (environment_.get_random().draw_bool(0.3)) disturb_watches();
+  if (cluster_.get_scenario().has_signed_channels && environment_.get_random().draw_bool(0.3)) {
+    cut_from_controllers(cluster_.select_random_node(), 3 * duration);
+  }
   if (percentile < 38) return inject_local_fault(target, duration);
   if (percentile < 48) return shift_quorum(duration);
   if (percentile < 54) return drop_message_kind(duration);

@@ -70,6 +70,7 @@ class FaultInjector {
   void pause_thread(NodeHost& node, Thread thread, Duration duration);
   void inject_node_fault(NodeHost& node, Duration duration);
   void inject_network_fault(const Target& target, Duration duration);
+  void cut_from_controllers(const NodeHost& node, Duration duration);
   void drop_message_kind(Duration duration);
   void cut_all_power(Duration duration);
   void shift_quorum(Duration duration);

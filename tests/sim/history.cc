@@ -125,6 +125,9 @@ void History::record_response(const ViewerRequest& request, MonotonicTime reques
                               Sequence listed_sequence, const ViewerResponse& response) {
   require(response.status != 503 || response.retry_after_s > 0, "P10", "503 has no Retry-After");
   if (deleted_channels_.contains(request.channel)) return;
+  require((response.status != 401 && response.status != 403) ||
+              response.body->find("channel_suspended") != std::string::npos,
+          "P31 refusal", "a valid session got {}", *response.body);
   const RenditionKey key{request.channel, request.rendition};
   if (request.kind == ViewerRequest::Kind::kSegment && response.status == 503 &&
       renditions_.contains(key)) {

@@ -27,6 +27,10 @@ std::string_view get_input_name(const Input& input) {
       input);
 }
 
+ViewerResponse create_refusal(const delivery::AccessError& error) {
+  return {.status = error.get_status(), .body = std::make_shared<const std::string>(error.what())};
+}
+
 }  // namespace
 
 NodeHost::NodeHost(ProcessContext& context, const Settings& settings, NodeObserver& observer)
@@ -40,14 +44,48 @@ NodeHost::NodeHost(ProcessContext& context, const Settings& settings, NodeObserv
              [this](const std::string& entry) { observer_.observe_durable_entry(*this, entry); }}) {
 }
 
-void NodeHost::send_viewer_request(ViewerRequest request, ResponseCallback callback) {
+void NodeHost::send_viewer_request(ViewerRequest request, ResponseCallback callback,
+                                   std::optional<delivery::ViewerCredentials> credentials) {
   request.request_id = ++last_id_;
-  Task receive = [this, request = std::move(request), callback = std::move(callback)] {
-    viewer_requests_[request.request_id] = callback;
-    handle_delivery_input(request);
+  if (!credentials && get_context().create_session) {
+    credentials = {.session = get_context().create_session(request.channel)};
+  }
+  const bool has_token = credentials && credentials->token;
+  Task receive = [this, sent = ViewerCall{std::move(request), std::move(callback),
+                                          credentials.value_or(delivery::ViewerCredentials()),
+                                          has_token}] {
+    ViewerCall call = sent;
+    try {
+      call.request.is_authorized =
+          access_gate_.check_request(call.request.channel, call.credentials, 0);
+    } catch (const delivery::AccessError& error) {
+      return answer_call(std::move(call), create_refusal(error));
+    }
+    submit_call(std::move(call));
   };
   get_context().network.send_packet(kClientAddress, get_address(),
                                     bind_to_run(std::move(receive), Thread::kDelivery));
+}
+
+void NodeHost::submit_call(ViewerCall call) {
+  ViewerRequest request = call.request;
+  viewer_requests_[request.request_id] = std::move(call);
+  handle_delivery_input(std::move(request));
+}
+
+void NodeHost::answer_call(ViewerCall call, ViewerResponse response) {
+  response.policy = nullptr;
+  const std::size_t packet_count =
+      response.etag.empty() ? 1 : get_context().scenario.segment_packet_count;
+  add_cpu_work(Thread::kDelivery, packet_count);
+  get_context().network.add_leading_packets(get_address(), packet_count - 1);
+  if (call.has_token && call.credentials.session) {
+    response.body = std::make_shared<const std::string>(delivery::add_session_to_absolute_urls(
+        *response.body, call.request.channel, *call.credentials.session));
+  }
+  get_context().network.send_packet(get_address(), kClientAddress,
+                                    [callback = std::move(call.callback),
+                                     response = std::move(response)] { callback(response); });
 }
 
 std::shared_ptr<IngestConnection> NodeHost::open_ingest() {
@@ -108,6 +146,7 @@ void NodeHost::handle_stop() {
   for (const auto& [id, connection] : connections_) connection->to_node->is_paused = false;
   connections_.clear();
   viewer_requests_.clear();
+  access_gate_ = {};
 }
 
 void NodeHost::handle_peer_message(PeerMessage message, Thread thread) {
@@ -298,13 +337,18 @@ void NodeHost::execute(ViewerResponse& response) {
   auto request = viewer_requests_.extract(response.request_id);
   require(!request.empty(), "interface", "node={} answered request_id={} twice", get_id(),
           response.request_id);
-  const std::size_t packet_count =
-      response.etag.empty() ? 1 : get_context().scenario.segment_packet_count;
-  add_cpu_work(Thread::kDelivery, packet_count);
-  get_context().network.add_leading_packets(get_address(), packet_count - 1);
-  get_context().network.send_packet(get_address(), kClientAddress,
-                                    [callback = std::move(request.mapped()),
-                                     response = std::move(response)] { callback(response); });
+  ViewerCall& call = request.mapped();
+  try {
+    if (response.policy) access_gate_.check_response(response.policy, call.credentials, 0);
+  } catch (const delivery::AccessError& error) {
+    return answer_call(std::move(call), create_refusal(error));
+  }
+  if (response.status != delivery::kStatusUnauthorized) {
+    return answer_call(std::move(call), std::move(response));
+  }
+  call.request.is_authorized = true;
+  get_environment().schedule(
+      0s, bind_to_run([this, call = std::move(call)] { submit_call(call); }, Thread::kDelivery));
 }
 
 }  // namespace vmesh::sim

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "delivery/access/access_gate.h"
 #include "node/delivery_core.h"
 #include "node/log_core.h"
 #include "sim/disk.h"
@@ -50,7 +51,10 @@ class NodeHost : public Process {
   NodeHost(ProcessContext& context, const Settings& settings, NodeObserver& observer);
 
   // The client's side of the network. `callback` never runs if the request or response is lost.
-  void send_viewer_request(ViewerRequest request, ResponseCallback callback);
+  // With a token in `credentials`, the URLs of the response have its session. Tokens are verified
+  // at the Unix time 0.
+  void send_viewer_request(ViewerRequest request, ResponseCallback callback,
+                           std::optional<delivery::ViewerCredentials> credentials = {});
   [[nodiscard]] std::shared_ptr<IngestConnection> open_ingest();
   void send_ingest(const std::shared_ptr<IngestConnection>& connection, std::uint8_t type,
                    std::string body);
@@ -84,6 +88,13 @@ class NodeHost : public Process {
     MonotonicTime result_start_time;
   };
 
+  struct ViewerCall {
+    ViewerRequest request;
+    ResponseCallback callback;
+    delivery::ViewerCredentials credentials;
+    bool has_token = false;
+  };
+
   void handle_start() override;
   void handle_stop() override;
   void handle_peer_message(PeerMessage message, Thread thread) override;
@@ -92,6 +103,8 @@ class NodeHost : public Process {
   void execute_log_effects(std::vector<Effect> effects);
   void handle_delivery_input(Input input);
   void handle_updates();
+  void submit_call(ViewerCall call);
+  void answer_call(ViewerCall call, ViewerResponse response);
   void execute_delivery_effects(std::vector<Effect> effects);
   // Appends to `mailbox`. If the batch is urgent, `thread` soon runs `on_wakeup`.
   template <typename Message>
@@ -121,7 +134,8 @@ class NodeHost : public Process {
   std::map<Thread, MonotonicTime> tick_times_;  // Local times of the scheduled ticks.
   std::map<EncoderId, RunningEncoder> encoders_;
   std::map<ConnectionId, std::shared_ptr<IngestConnection>> connections_;
-  std::map<RequestId, ResponseCallback> viewer_requests_;
+  delivery::AccessGate access_gate_;
+  std::map<RequestId, ViewerCall> viewer_requests_;
   std::uint64_t last_id_ = 0;
   std::uint64_t viewer_byte_count_ = 0;
   std::uint64_t viewer_start_count_ = 0;

@@ -8,6 +8,7 @@
 #include <set>
 #include <vector>
 
+#include "delivery/access/session.h"
 #include "runtime/inputs.h"
 #include "sim/environment.h"
 #include "sim/network.h"
@@ -31,6 +32,8 @@ struct ProcessContext {
       observe_message;
   // Sees each event that needs the main thread of a process, with its cause. May be empty.
   std::function<void(const Process&, std::string_view)> observe_activity;
+  // Returns the session of a viewer of a channel that brings no credentials. May be empty.
+  std::function<delivery::Session(const std::string&)> create_session;
   // Messages of these kinds (see get_message_kind) are lost. Each entry is one fault.
   std::multiset<int> dropped_message_kinds;
 };

@@ -62,6 +62,7 @@ struct Scenario {
   std::uint32_t fps = 0;
   bool loses_survivor = false;
   bool low_latency = false;
+  bool has_signed_channels = false;
   std::size_t frame_padding_bytes = 0;
   std::size_t segment_packet_count = 1;  // What a response with a segment adds to a PacketQueue.
   Duration max_creation_delay{};         // Gives the segments of the channels different phases.

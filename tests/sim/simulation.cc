@@ -9,6 +9,7 @@
 #include "sim/maintenance.h"
 #include "sim/second_failure.h"
 #include "sim/shared_bottleneck.h"
+#include "sim/signed_playback.h"
 #include "sim/small_disks.h"
 
 namespace vmesh::sim {
@@ -88,6 +89,7 @@ class Simulation {
         wait_for_full_service();
         break;
     }
+    signed_playback_.check_refusals();
     workload_.finish_sessions();
     workload_.fetch_retained_segments();
     workload_.fetch_interrupted_parts();
@@ -126,7 +128,9 @@ class Simulation {
           });
       return is_ready ? "" : "a process is not ready";
     });
+    signed_playback_.create_main_key();
     workload_.create_channels();
+    signed_playback_.start_changes();
     // Their faults also hit the first acquisition.
     if (scenario_.profile == Profile::kChaos || scenario_.profile == Profile::kChannelLifecycle)
       return;
@@ -416,6 +420,7 @@ class Simulation {
   ChannelLifecycle lifecycle_{cluster_, history_, faults_};
   Maintenance maintenance_{cluster_, workload_};
   SharedBottleneck bottleneck_{cluster_, workload_, faults_};
+  SignedPlayback signed_playback_{cluster_, history_, workload_, Random(random_).draw_bits()};
 };
 
 }  // namespace
@@ -433,6 +438,10 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   Scenario scenario = draw(environment.get_plan_random(), options.topology);
   scenario.low_latency = options.low_latency;
   scenario.skipped_checks = options.skipped_checks;
+  // The others time their frames differently, or need channels whose records stay unchanged.
+  scenario.has_signed_channels = seed % 3 == 0 && scenario.profile != Profile::kSmallDisks &&
+                                 !options.runs_maintenance && !options.runs_cpu_quota &&
+                                 scenario.profile != Profile::kSharedBottleneck;
   scenario.loses_survivor = options.loses_survivor;
   environment.trace(TraceLevel::kEvents, "SCENARIO", "{}", format_scenario(scenario));
   Simulation simulation(environment, scenario);

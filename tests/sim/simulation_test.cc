@@ -146,7 +146,8 @@ INSTANTIATE_TEST_SUITE_P(
                     Defect{"merge_keeps_names", {"P5"}, {.runs_second_failure = true}},
                     Defect{"single_copy_commit", {"P27"}, {.low_latency = true}},
                     Defect{"stale_playlist", {"P27"}, {.low_latency = true}},
-                    Defect{"early_expiry", {"P3"}}, Defect{"no_final_segment", {"P7 delay"}}));
+                    Defect{"stale_policy", {"P31"}}, Defect{"early_expiry", {"P3"}},
+                    Defect{"no_final_segment", {"P7 delay"}}));
 
 TEST_F(DefectTest, ZombiePrimaryBreaksNoSafetyPromise) {
   set_defect("zombie_primary");

@@ -34,6 +34,7 @@ std::string format_channel_request(const std::string& name, const Scenario& scen
   return nlohmann::json{{"channel", name},
                         {"ladder", ladder},
                         {"divergent", true},
+                        {"playback", scenario.has_signed_channels ? "signed" : "public"},
                         {"low_latency", scenario.low_latency}}
       .dump();
 }
