@@ -184,6 +184,54 @@ TEST(ReadBarrierTest, BlockedReloadDoesNotWaitForItsDeferredBarrier) {
   EXPECT_LT(network.wait_for_response(reload).latency, 30ms);
 }
 
+TEST(ReadBarrierTest, BlockedReloadIsConfirmedBeforeAShortSegmentAtEveryDepth) {
+  TestNetwork network(12, 3);
+  const std::vector<NodeId> node_ids = network.get_node_ids();
+  network.save_segments();
+  network.measure_delivery(node_ids);
+  std::vector<RequestId> reloads;
+  reloads.reserve(node_ids.size());
+  for (const NodeId& node_id : node_ids) {
+    reloads.push_back(network.start_request(node_id, ViewerRequest::Kind::kPlaylist, 2));
+  }
+  network.run_for(300ms);
+  network.filter = drop_barrier_requests;
+  network.save_segments();
+  for (const RequestId reload : reloads) {
+    EXPECT_LT(network.wait_for_response(reload).latency, 320ms);
+  }
+}
+
+TEST(ReadBarrierTest, SendsOnlyTheBarriersOfPlayingViewersWithoutRedundancy) {
+  for (const bool is_playing : {false, true}) {
+    TestNetwork network(4, 3);
+    network.save_segments();
+    network.get_playlist("c3-n2");
+    network.run_for(100ms);
+    network.is_playing = is_playing;
+    std::vector<Urgency> urgencies;
+    network.filter = [&](const NodeId& /*source*/, const SendMessage& send) {
+      urgencies.push_back(send.urgency);
+      return true;
+    };
+    EXPECT_EQ(network.get_playlist("c3-n2").status, 200);
+    // A request and a reply between the edge and its relay, and between that and two replicas.
+    EXPECT_EQ(urgencies, std::vector(6, is_playing ? Urgency::kAhead : Urgency::kAwaited));
+  }
+}
+
+TEST(ReadBarrierTest, RepeatsALostRoutineBarrierWithRedundancy) {
+  TestNetwork network(4, 3);
+  network.measure_delivery({"c3-n2"});
+  network.is_playing = true;
+  network.filter = [](const NodeId& /*source*/, const SendMessage& send) {
+    return send.urgency == Urgency::kAwaited;
+  };
+  const TimedResponse response = network.get_playlist("c3-n2");
+  EXPECT_EQ(response.status, 200);
+  EXPECT_LT(response.latency, 200ms);
+}
+
 TEST(ReadBarrierTest, RenditionsShareABarrier) {
   TestNetwork network(4, 3);
   network.save_segments();

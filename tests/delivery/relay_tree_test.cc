@@ -130,8 +130,12 @@ TEST(RelayTreeTest, PullsSegmentWhenRelayDiesBetweenNoticeAndPush) {
   TestNetwork network(4, 3);
   network.measure_delivery({"c3-n2"});
   network.filter = [&](const NodeId& source, const SendMessage& send) {
-    if (source == "c3-n0" && send.message.delivery().has_push()) network.dead_nodes.insert(source);
-    return !network.dead_nodes.contains(source);
+    const pb::DeliveryMessage& body = send.message.delivery();
+    if (source != "c3-n0") return true;
+    if (send.destination == "c3-n2" && body.has_notice() && !body.notice().is_reply()) {
+      network.dead_nodes.insert(source);
+    }
+    return !body.has_push();
   };
   const Duration delay = network.measure_delivery({"c3-n2"});
   RecordProperty("delay_ms", static_cast<int>(delay / 1ms));

@@ -79,11 +79,22 @@ void FakeReplica::commit(const pb::LiveEdge& live_edge, const SegmentPointer& se
   listener_.on_live_edge(kLogId, live_edge, segment);
 }
 
+void FakeReplica::commit_other(LogNumber number, const SegmentPointer& segment) {
+  pb::LiveEdge& live_edge = other_live_edges[number];
+  live_edge.set_log_index(live_edge.log_index() + 1);
+  live_edge.set_next_sequence(segment->info().sequence() + 1);
+  live_edge.clear_window();
+  *live_edge.add_window() = segment->info();
+  listener_.on_live_edge({kChannelId, number}, live_edge, segment);
+}
+
 TestNetwork::TestNetwork(int cabinet_count, int nodes_per_cabinet, std::uint64_t seed,
-                         const std::function<void(pb::NodeInfo&)>& configure_node)
+                         const std::function<void(pb::NodeInfo&)>& configure_node,
+                         bool inlines_segments)
     : config(create_config()), random_(seed) {
   for (int index = 0; index < cabinet_count * nodes_per_cabinet; ++index) {
     Settings settings;
+    if (!inlines_segments) settings.max_inline_segment_bytes = 0;
     pb::NodeInfo& self = settings.self;
     self.set_cabinet(fmt::format("c{}", index / nodes_per_cabinet));
     self.set_slot(index % nodes_per_cabinet);
@@ -160,6 +171,24 @@ void TestNetwork::save_segments(int count) {
   }
 }
 
+void TestNetwork::save_ladder(const std::vector<LogNumber>& numbers) {
+  for (const NodeId& node_id : get_members(config.membership())) {
+    TestNode& node = get_node(node_id);
+    for (const LogNumber number : numbers) {
+      auto segment = std::make_shared<pb::Segment>();
+      pb::SegmentInfo& info = *segment->mutable_info();
+      info.set_sequence(node.replica.other_live_edges[number].next_sequence());
+      segment->set_body(create_body(info.sequence()));
+      info.set_duration_us(2'000'000);
+      info.set_size(segment->body().size());
+      info.set_digest(compute_digest(segment->body()));
+      node.replica.commit_other(number, segment);
+    }
+    node.service.finish_batch();
+    execute_effects(node_id);
+  }
+}
+
 void TestNetwork::commit_chunk(std::string_view payload) {
   chunks_ += payload;
   for (const NodeId& node_id : get_members(config.membership())) {
@@ -184,6 +213,7 @@ void TestNetwork::commit_live_edge(const SegmentPointer& segment) {
   for (const NodeId& node_id : get_members(config.membership())) {
     if (lagging_replicas.contains(node_id)) continue;
     get_node(node_id).replica.commit(live_edge, segment);
+    get_node(node_id).service.finish_batch();
     execute_effects(node_id);
   }
 }
@@ -219,6 +249,7 @@ void TestNetwork::watch_segment(const NodeId& node_id, std::uint32_t viewer_coun
 RequestId TestNetwork::send_request(const NodeId& node_id, ViewerRequest request) {
   request.request_id = request_times_.size() + 1;
   request.secure = is_secure;
+  request.is_playing = is_playing;
   if (query == kRewindParameter) request.rewind.emplace();
   request.omits_parts = query == kNoPartsParameter;
   request_times_[request.request_id] = now_;

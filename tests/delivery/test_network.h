@@ -30,6 +30,8 @@ class FakeReplica : public log::SavedSegments {
 
   // `segment` may be null.
   void commit(const pb::LiveEdge& live_edge, const SegmentPointer& segment);
+  // Commits `segment` in another rendition than kLogId, whose live edge then lists only that.
+  void commit_other(LogNumber number, const SegmentPointer& segment);
   void commit_chunks(const PartialSegment& partial) const { listener_.on_chunks(kLogId, partial); }
 
   bool active = false;
@@ -82,8 +84,10 @@ class TestNetwork {
   // May change the message. Returns false to drop it.
   using Filter = std::function<bool(const NodeId& source, SendMessage& send)>;
 
+  // The short bodies stand for large segments, unless `inlines_segments` is true.
   TestNetwork(int cabinet_count, int nodes_per_cabinet, std::uint64_t seed = 1,
-              const std::function<void(pb::NodeInfo&)>& configure_node = {});
+              const std::function<void(pb::NodeInfo&)>& configure_node = {},
+              bool inlines_segments = false);
 
   [[nodiscard]] static std::string get_cabinet(const NodeId& node_id);
   [[nodiscard]] static std::string create_body(Sequence sequence, std::string_view chunks = {});
@@ -95,6 +99,8 @@ class TestNetwork {
   void update_config();
   // Each commits at the replicas that are not in `lagging_replicas`.
   void save_segments(int count = 1);
+  // Saves the next segment of each of `numbers`, which excludes kLogId, in one batch.
+  void save_ladder(const std::vector<LogNumber>& numbers);
   void commit_chunk(std::string_view payload);  // Of the next segment.
   void commit_part(const std::string& body);    // Likewise. The segment's own end is its last part.
   void commit_live_edge(const SegmentPointer& segment = nullptr);
@@ -131,6 +137,7 @@ class TestNetwork {
   Duration queue_delay{};                   // Of every node's viewer server.
   std::string query;                        // Of every request.
   bool is_secure = false;                   // Likewise.
+  bool is_playing = false;                  // Likewise.
   Filter filter;
   double loss_probability = 0;
   Duration max_jitter{};

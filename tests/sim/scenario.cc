@@ -87,6 +87,8 @@ Scenario draw_scenario(Random& random, Topology topology) {
       is_chaos ? random.draw_element({kNormalMaxClockRate, 1.1, 4.0}) : kNormalMaxClockRate;
   // Simulated segments are a few hundred bytes long.
   settings.min_chunk_push_bytes = random.draw_element({1, 1, 200, 16 << 10});
+  settings.max_inline_segment_bytes =
+      Random(random).draw_element({0, 600, 16 << 10, 16 << 10, 16 << 10});
   Random tree_random = random;
   settings.root_cabinet_count = tree_random.draw_element<std::size_t>({2, 2, 8});
   scenario.region_count = tree_random.draw_index(3);
@@ -143,7 +145,8 @@ std::string format_scenario(const Scenario& scenario) {
   return fmt::format(
       "profile={}, cabinet_count={}, nodes_per_cabinet={}, channel_count={}, rendition_count={}, "
       "fps={}, frame_padding_bytes={}, retention={}s, wal_file_bytes={}, cache_bytes={}, "
-      "max_backfill_lag={}s, min_chunk_push_bytes={}, root_cabinet_count={}, "
+      "max_backfill_lag={}s, min_chunk_push_bytes={}, max_inline_segment_bytes={}, "
+      "root_cabinet_count={}, "
       "region_count={}, max_channel_peer_count={}, "
       "replica_timeout={}s, network_delay={}s, disk_latency={}s, uplink_loss={}{}, "
       "max_clock_rate={}, zone_count={}",
@@ -152,11 +155,11 @@ std::string format_scenario(const Scenario& scenario) {
       scenario.renditions.size(), scenario.fps, scenario.frame_padding_bytes,
       to_seconds(scenario.retention), settings.wal_file_bytes, settings.cache_bytes,
       to_seconds(settings.max_backfill_lag), settings.min_chunk_push_bytes,
-      settings.root_cabinet_count, scenario.region_count, settings.max_channel_peer_count,
-      to_seconds(scenario.controller_settings.replica_timeout), to_seconds(scenario.network_delay),
-      to_seconds(scenario.disk_latency), scenario.uplink_loss.probability,
-      scenario.uplink_loss.comes_in_bursts ? " in bursts" : "", scenario.max_clock_rate,
-      scenario.zone_count);
+      settings.max_inline_segment_bytes, settings.root_cabinet_count, scenario.region_count,
+      settings.max_channel_peer_count, to_seconds(scenario.controller_settings.replica_timeout),
+      to_seconds(scenario.network_delay), to_seconds(scenario.disk_latency),
+      scenario.uplink_loss.probability, scenario.uplink_loss.comes_in_bursts ? " in bursts" : "",
+      scenario.max_clock_rate, scenario.zone_count);
 }
 
 }  // namespace vmesh::sim

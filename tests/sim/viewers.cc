@@ -111,9 +111,10 @@ void Probe::reload_playlist(std::optional<Sequence> sequence) {
       std::max(advance_time_ + kSegmentDuration - segment_delay_ - environment_.get_time(),
                Duration::zero()) +
       kHedgeInterval;
+  ViewerRequest request = create_request(Kind::kPlaylist, key_, sequence);
+  request.is_playing = sequence.has_value();
   client_.send_hedged_request(
-      *node_, create_request(Kind::kPlaylist, key_, sequence), timeout,
-      [this, sequence](NodeHost& node, const ViewerResponse& response) {
+      *node_, request, timeout, [this, sequence](NodeHost& node, const ViewerResponse& response) {
         if (is_shed(response) || response.status == 410) {
           ++shed_count_;
           environment_.schedule(kHedgeInterval, [this] { rejoin_channel(); });
@@ -235,6 +236,7 @@ void send_random_request(ViewerClient& client, const Probe& probe) {
   if (client.get_cluster().get_scenario().low_latency) send_random_part_request(client, key);
   const std::size_t percentile = random.draw_index(100);
   ViewerRequest request = create_request(Kind::kPlaylist, key, {});
+  request.is_playing = percentile >= 70;
   if (percentile < 5) {
     request = create_request(Kind::kJoin, key, {});
   } else if (percentile < 15) {

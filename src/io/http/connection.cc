@@ -175,6 +175,7 @@ void Connection::request_resource(std::string_view target, bool is_repeated) {
       return set_response(std::move(refusal));
     }
     resource.secure = tls_ != nullptr;
+    resource.is_playing = is_playing_ && resource.kind == ViewerRequest::Kind::kPlaylist;
     if (should_deflect(resource)) {
       return set_response(render_error(
           503, {"overloaded", "the node is saturated; join again, or repeat the request"}));

@@ -223,7 +223,8 @@ std::optional<Request> parse_request(std::string_view input) {
 Resource get_resource(const ViewerRequest& request) {
   return {request.kind,        request.channel,        request.rendition,   request.sequence,
           request.query,       request.fragmented_mp4, request.secure,      request.part_index,
-          request.omits_parts, request.rewind,         request.is_relative, request.is_authorized};
+          request.omits_parts, request.rewind,         request.is_relative, request.is_authorized,
+          request.is_playing};
 }
 
 Resource parse_resource(std::string_view target) {

@@ -69,6 +69,7 @@ struct Resource {
   std::optional<RewindQuery> rewind;
   bool is_relative = false;
   bool is_authorized = false;  // Not part of the target: ViewerAccess sets it.
+  bool is_playing = false;     // Like `secure`.
   // Only the connection uses these.
   std::string_view admitting_node;
   std::string_view session;               // The path's component, with its prefix.

@@ -79,7 +79,8 @@ ResponsePointer RequestCoalescer::submit_request(const Resource& resource, Waite
                                                .omits_parts = resource.omits_parts,
                                                .rewind = resource.rewind,
                                                .is_relative = resource.is_relative,
-                                               .is_authorized = resource.is_authorized},
+                                               .is_authorized = resource.is_authorized,
+                                               .is_playing = resource.is_playing},
                                               now);
   (pending.issued ? pending.late_waiters : pending.waiters).push_back(waiter);
   if (pending.issued) pending.late_arrival_times.push_back(now);
@@ -190,6 +191,8 @@ const std::string& RequestCoalescer::format_key(const Resource& resource) {
   if (resource.secure && resource.kind == Kind::kPlaylist) key_.append(1, 's');
   if (resource.is_relative) key_.append(1, 'l');
   if (resource.is_authorized) key_.append(1, 'a');
+  // A viewer's first playlist then waits behind no routine barrier.
+  if (resource.is_playing && !resource.sequence) key_.append(1, 'y');
   if (resource.rewind) key_.append(1, resource.rewind->is_delta ? 'd' : 'r');
   if (resource.rewind && resource.rewind->merge_number != 0) {
     key_.append(std::to_string(resource.rewind->merge_number));

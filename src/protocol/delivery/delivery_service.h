@@ -33,6 +33,8 @@ class DeliveryService {
   }
   // Also called after the channel was deleted.
   void handle_channel_change(ChannelId channel_id);
+  // Call after each batch of changes of `saved_segments`.
+  void finish_batch() { origin_.finish_batch(); }
   void handle_resource_sample(const ResourceSample& sample);
   void set_log_delay(Duration delay) { overload_.set_log_delay(delay); }
   // Call after the due timers, and about every second. Streams and subscriptions expire only then.

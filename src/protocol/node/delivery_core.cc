@@ -75,6 +75,7 @@ class DeliveryCore::Services {
     }
     apply_directory_changes();
     mirror_.finish_batch();
+    delivery_.finish_batch();
     if (context_.is_stopping() != was_stopping) handle_tick();
     return finish_input();
   }

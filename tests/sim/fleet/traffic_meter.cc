@@ -37,12 +37,20 @@ TrafficMeter::TrafficMeter(const Fleet& fleet) : fleet_(fleet) {
       ++sender.message_counts[destination.get_address()];
       ++sender.kind_counts[get_kind(message)];
       sender.byte_count += size;
-      if (message.delivery().has_push())
-        sender.pushed_logs.emplace(destination.get_address(),
-                                   LogId{message.channel_id(), message.log_number()});
-      if ((message.delivery().has_push() || message.delivery().fetch_reply().has_segment()) &&
-          source.get_info().cabinet() != destination.get_info().cabinet()) {
-        ++sender.remote_segment_count;
+      const auto count_segment = [&] {
+        if (source.get_info().cabinet() != destination.get_info().cabinet()) {
+          ++sender.remote_segment_count;
+        }
+      };
+      const auto count_push = [&](LogNumber number) {
+        sender.pushed_logs.emplace(destination.get_address(), LogId{message.channel_id(), number});
+        count_segment();
+      };
+      const pb::DeliveryMessage& body = message.delivery();
+      if (body.fetch_reply().has_segment()) count_segment();
+      if (body.has_push()) count_push(message.log_number());
+      for (const pb::RenditionNotice& notice : body.notice().renditions()) {
+        if (notice.has_segment()) count_push(notice.log_number());
       }
     };
   }

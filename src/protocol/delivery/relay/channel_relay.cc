@@ -58,8 +58,13 @@ void ChannelRelay::handle_message(const NodeId& source, pb::Message message) {
   } else if (body.has_notice()) {
     if (!is_upstream(source, body.notice().token())) return;
     upstream_.handle_notice(body.notice());
-    for (const pb::RenditionNotice& notice : body.notice().renditions()) {
-      if (Stream* stream = find_stream(notice.log_number())) stream->handle_notice(source, notice);
+    for (pb::RenditionNotice& notice : *body.mutable_notice()->mutable_renditions()) {
+      Stream* stream = find_stream(notice.log_number());
+      if (stream == nullptr) continue;
+      stream->handle_notice(source, notice);
+      if (notice.has_segment()) {
+        stream->handle_inline_segment(source, body.notice().token(), std::move(notice));
+      }
     }
   } else if (body.has_busy()) {
     if (is_upstream(source, body.busy().token())) upstream_.handle_busy(body.busy());
@@ -82,7 +87,6 @@ void ChannelRelay::update(const Listener& listener) {
   timer_.replace_schedule();
 
   subscribers_.set_connected(upstream_.is_connected());
-  subscribers_.send_notices();
   const LogMask changed_mask = barrier_.take_changed_mask();
   answer_barrier_waiters(changed_mask);
   for (auto& [number, stream] : streams_) {
@@ -91,6 +95,7 @@ void ChannelRelay::update(const Listener& listener) {
       listener(stream, results);
     }
   }
+  subscribers_.send_notices();
 }
 
 void ChannelRelay::remove_expired() {
@@ -141,7 +146,8 @@ void ChannelRelay::handle_barrier_request(const NodeId& source, pb::BarrierReque
     Stream& stream = get_stream(number);
     stream.demand_live_edge();
     ticket = request.is_early() ? stream.issue_early_ticket()
-                                : barrier_.issue_ticket(number, ReadBarrier::Requester::kPeer);
+                                : barrier_.issue_ticket(number, ReadBarrier::Requester::kPeer,
+                                                        request.is_routine());
   }
   barrier_waiters_.push_back({source, std::move(request), ticket, resources_.context.get_time()});
 }

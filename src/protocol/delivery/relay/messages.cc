@@ -14,12 +14,15 @@ MessageClass get_message_class(const pb::DeliveryMessage& body) {
   return is_new ? MessageClass::kAdmission : MessageClass::kPush;
 }
 
-// Nobody waits for these. A later request or another source makes up for their loss.
+// Nobody would notice a repair of these. A later request or another source makes up for their loss.
 bool is_ahead(const pb::DeliveryMessage& body) {
-  if (body.has_subscribe() || body.barrier_request().is_early()) {
+  const pb::BarrierRequest& request = body.barrier_request();
+  if (body.has_subscribe() || request.is_early() || request.is_routine()) {
     return !get_subscription(body).needs_reply();
   }
-  return body.has_chunk_push() || body.barrier_reply().is_early() || body.notice().is_redundant();
+  const pb::BarrierReply& reply = body.barrier_reply();
+  return body.has_chunk_push() || reply.is_early() || reply.is_routine() ||
+         body.notice().is_redundant();
 }
 
 }  // namespace
@@ -86,6 +89,7 @@ pb::DeliveryMessage create_barrier_reply(const pb::BarrierRequest& request) {
   message.mutable_barrier_reply()->set_token(request.token());
   message.mutable_barrier_reply()->set_subscription_token(request.subscription().token());
   message.mutable_barrier_reply()->set_is_early(request.is_early());
+  message.mutable_barrier_reply()->set_is_routine(request.is_routine());
   return message;
 }
 

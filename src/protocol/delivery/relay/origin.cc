@@ -25,6 +25,18 @@ Origin::Origin(Context& context, SegmentSender& sender, log::SavedSegments& save
                                 .get_audience = std::bind_front(&Origin::get_audience, this)});
 }
 
+Origin::Publication::Publication(Origin& origin, const pb::ChannelConfig& config)
+    : subscribers(origin.context_, origin.sender_, config.id(), get_log_count(config),
+                  [&origin, channel_id = config.id()](LogNumber number) {
+                    return origin.get_view({channel_id, number});
+                  }),
+      positions(get_log_count(config)) {
+  for (LogNumber number = kSourceLog; number < positions.size(); ++number) {
+    const pb::LiveEdge* live_edge = origin.saved_segments_.find_live_edge({config.id(), number});
+    if (live_edge != nullptr) positions[number].next_part = get_next_part(*live_edge);
+  }
+}
+
 void Origin::handle_request(const NodeId& source, const pb::ChannelConfig& config, LogNumber number,
                             const pb::DeliveryMessage& request) {
   if (request.has_fetch_request()) {
@@ -33,6 +45,14 @@ void Origin::handle_request(const NodeId& source, const pb::ChannelConfig& confi
     handle_subscribe(source, config, get_subscription(request));
   }
   if (request.has_barrier_request()) handle_barrier(source, config, request.barrier_request());
+}
+
+void Origin::finish_batch() {
+  for (const ChannelId channel_id : std::exchange(changed_channels_, {})) {
+    const auto entry = publications_.find(channel_id);
+    if (entry != publications_.end()) entry->second.subscribers.send_notices();
+  }
+  for (const auto& barrier : std::exchange(confirmed_barriers_, {})) send_reply(*barrier);
 }
 
 void Origin::remove_expired() {
@@ -70,16 +90,7 @@ void Origin::handle_subscribe(const NodeId& source, const pb::ChannelConfig& con
   auto entry = publications_.find(channel_id);
   if (entry == publications_.end()) {
     if (request.notice_mask() == 0 && !request.needs_reply()) return;
-    const auto get_rendition_view = [this, channel_id](LogNumber number) {
-      return get_view({channel_id, number});
-    };
-    Publication publication{{context_, sender_, channel_id, log_count, get_rendition_view},
-                            std::vector<Position>(log_count)};
-    for (LogNumber number = kSourceLog; number < log_count; ++number) {
-      const pb::LiveEdge* live_edge = saved_segments_.find_live_edge({channel_id, number});
-      if (live_edge != nullptr) publication.positions[number].next_part = get_next_part(*live_edge);
-    }
-    entry = publications_.emplace(channel_id, std::move(publication)).first;
+    entry = publications_.try_emplace(channel_id, *this, config).first;
   }
   bool is_active = false;
   for (LogNumber number = kSourceLog; number < log_count && !is_active; ++number) {
@@ -91,16 +102,9 @@ void Origin::handle_subscribe(const NodeId& source, const pb::ChannelConfig& con
   subscribers.handle_subscribe(source, request);
 }
 
-// The renditions that are confirmed at once share a reply. Each other one gets its own.
+// The renditions that are confirmed at once share a reply, as do those of each later batch.
 void Origin::handle_barrier(const NodeId& source, const pb::ChannelConfig& config,
                             const pb::BarrierRequest& request) {
-  struct Barrier {
-    NodeId source;
-    pb::BarrierRequest request;
-    pb::Incarnations incarnations;
-    pb::DeliveryMessage reply;
-    bool is_collecting = true;
-  };
   const ChannelId channel_id = config.id();
   const LogMask mask = request.mask() & get_rendition_mask(get_log_count(config));
   for (const pb::RenditionState& state : request.subscription().renditions()) {
@@ -111,23 +115,16 @@ void Origin::handle_barrier(const NodeId& source, const pb::ChannelConfig& confi
     }
   }
   const auto barrier = std::make_shared<Barrier>(
-      Barrier{source, request, saved_segments_.get_incarnations(channel_id),
+      Barrier{source, channel_id, request, saved_segments_.get_incarnations(channel_id),
               create_barrier_reply(request)});
-  const auto send_reply = [this, channel_id, barrier] {
-    pb::DeliveryMessage reply =
-        std::exchange(barrier->reply, create_barrier_reply(barrier->request));
-    reply.mutable_barrier_reply()->set_from_origin(true);
-    *reply.mutable_barrier_reply()->mutable_incarnations() = barrier->incarnations;
-    send_message(context_, barrier->source, {channel_id, kSourceLog}, std::move(reply));
-  };
   for (const LogNumber number : LogNumbers(mask)) {
     const LogId log_id{channel_id, number};
     saved_segments_.confirm_live_edge(
-        log_id, [this, log_id, barrier, send_reply](const pb::LiveEdge& live_edge) {
+        log_id, [this, log_id, barrier](const pb::LiveEdge& live_edge) {
           add_reply_rendition(barrier->request, log_id.number,
                               {&live_edge, get_retention_floor(log_id)}, /*is_confirmed=*/true,
                               *barrier->reply.mutable_barrier_reply());
-          if (!barrier->is_collecting) send_reply();
+          if (!std::exchange(barrier->is_collecting, true)) confirmed_barriers_.push_back(barrier);
         });
   }
   barrier->is_collecting = false;
@@ -137,7 +134,15 @@ void Origin::handle_barrier(const NodeId& source, const pb::ChannelConfig& confi
     add_reply_rendition(request, number, get_view({channel_id, number}), /*is_confirmed=*/false,
                         reply);
   }
-  send_reply();
+  send_reply(*barrier);
+}
+
+void Origin::send_reply(Barrier& barrier) {
+  pb::DeliveryMessage reply = std::exchange(barrier.reply, create_barrier_reply(barrier.request));
+  reply.mutable_barrier_reply()->set_from_origin(true);
+  *reply.mutable_barrier_reply()->mutable_incarnations() = barrier.incarnations;
+  send_message(context_, barrier.source, {barrier.channel_id, kSourceLog}, std::move(reply));
+  barrier.is_collecting = false;
 }
 
 void Origin::handle_fetch(const NodeId& source, LogId log_id, const pb::FetchRequest& request) {
@@ -185,8 +190,8 @@ void Origin::publish_change(LogId log_id, const pb::LiveEdge& live_edge,
   }
   subscribers.set_connected(true);
   subscribers.record_live_edge_change(log_id.number);
-  subscribers.send_notices();
   if (segment) subscribers.publish_segment(log_id.number, live_edge, segment);
+  changed_channels_.insert(log_id.channel_id);
 }
 
 void Origin::publish_chunks(LogId log_id, const PartialSegment& partial) {

@@ -16,13 +16,14 @@ constexpr double kViewerBarriersPerSecond = 10;
 constexpr Duration kMinOverdueDelay = 100ms;
 constexpr Duration kMaxOverdueDelay = 400ms;
 constexpr Duration kRetryInterval = 250ms;
-// Times within the interval between two segments, in twentieths of it. A root starts its early
-// barrier last, and each level below it one step sooner.
-constexpr int kIntervalShareCount = 20;
-constexpr int kRootStartShare = 8;
-constexpr int kLevelStepShare = 2;
-constexpr int kEarlyReplyShare = 11;
-constexpr Duration kEarlyStartSlack = 80ms;
+// The delays of an early barrier after the last segment. Any segment may be short, so they are only
+// long enough for one barrier to serve a ladder's reloads, and those of the levels below.
+constexpr Duration kLeafStartDelay = 100ms;
+constexpr Duration kRootStartDelay = 250ms;
+constexpr Duration kLevelStartStep = 50ms;
+constexpr Duration kEarlyStartSlack = 5ms;
+// Reloads that have missed that barrier share another, this much later.
+constexpr Duration kSecondStartDelay = 300ms;
 
 }  // namespace
 
@@ -34,28 +35,35 @@ ReadBarrier::ReadBarrier(Context& context, UpdateTimer& timer, Upstream& upstrea
       renditions_(log_count),
       viewer_barriers_(kViewerBarrierBurstCount, kViewerBarriersPerSecond) {}
 
-ReadBarrier::Ticket ReadBarrier::issue_ticket(LogNumber number, Requester requester) {
+ReadBarrier::Ticket ReadBarrier::issue_ticket(LogNumber number, Requester requester,
+                                              bool is_routine) {
   Rendition& rendition = renditions_[number];
   const bool is_peer = requester == Requester::kPeer;
   if (rendition.pursued_number <= started_number_ || (is_peer && !has_peer_ticket_)) {
     timer_.request_update();
   }
   has_peer_ticket_ |= is_peer;
+  is_routine_ &= is_routine;
   rendition.pursuit_time = context_.get_time();
   return rendition.pursued_number = rendition.issued_number = started_number_ + 1;
 }
 
 ReadBarrier::Ticket ReadBarrier::issue_early_ticket(LogNumber number, MonotonicTime advance_time,
-                                                    Duration interval) {
-  const Duration share = interval / kIntervalShareCount;
-  const int start_share =
-      std::max(kLevelStepShare, kRootStartShare - kLevelStepShare * upstream_.get_depth());
-  const MonotonicTime start_time = advance_time + start_share * share;
+                                                    Duration interval, bool has_children) {
+  const Duration delay = has_children
+                             ? std::max(kLeafStartDelay + kLevelStartStep,
+                                        kRootStartDelay - kLevelStartStep * upstream_.get_depth())
+                             : kLeafStartDelay;
+  const auto get_time = [&](Duration offset) {
+    return advance_time + std::min(offset, interval / 3);
+  };
+  const MonotonicTime start_time =
+      get_time(start_time_ < get_time(delay) ? delay : delay + kSecondStartDelay);
   if (start_time < early_start_time_) {
     early_start_time_ = start_time;
     timer_.request_update();
   }
-  early_reply_time_ = std::max(early_reply_time_, advance_time + kEarlyReplyShare * share);
+  early_reply_time_ = std::max(early_reply_time_, get_time(kRootStartDelay + kSecondStartDelay));
   return renditions_[number].issued_number = started_number_ + 1;
 }
 
@@ -63,6 +71,7 @@ void ReadBarrier::pursue_tickets(LogNumber number) {
   Rendition& rendition = renditions_[number];
   if (rendition.pursued_number < rendition.issued_number || !is_waiting(number)) {
     has_peer_ticket_ = true;  // A blocked reload has waited long enough.
+    is_routine_ = false;
     timer_.request_update();
   }
   rendition.pursued_number = rendition.issued_number;
@@ -218,6 +227,7 @@ void ReadBarrier::start_barrier(LogMask mask, LogMask waiting_mask, bool is_over
   request.set_token(barrier.token);
   request.set_mask(mask);
   request.set_is_early(is_early);
+  request.set_is_routine(std::exchange(is_routine_, true) && !is_early && !is_overdue);
   for (const LogNumber number : LogNumbers(mask)) {
     Rendition& rendition = renditions_[number];
     rendition.sent_number = barrier.number;

@@ -29,12 +29,13 @@ class ReadBarrier {
 
   ReadBarrier(Context& context, UpdateTimer& timer, Upstream& upstream, LogNumber log_count);
 
-  [[nodiscard]] Ticket issue_ticket(LogNumber number, Requester requester);
+  // `is_routine`: only viewers that are playing wait, so a lost packet may cost a repetition.
+  [[nodiscard]] Ticket issue_ticket(LogNumber number, Requester requester, bool is_routine);
   // For a request that needs the confirmation when the next segment is listed, which is expected
-  // `interval` after `advance_time`. Its barrier starts within that interval, after those of this
-  // node's children, so that one serves all.
+  // `interval` after `advance_time`. Its barrier starts in the first third of that interval,
+  // after those of this node's children, so that one serves all.
   [[nodiscard]] Ticket issue_early_ticket(LogNumber number, MonotonicTime advance_time,
-                                          Duration interval);
+                                          Duration interval, bool has_children);
   // Makes the rendition's unconfirmed tickets urgent, and restarts their kTimeout.
   void pursue_tickets(LogNumber number);
   // True if the live edge includes every segment that was saved when `ticket` was issued.
@@ -108,10 +109,10 @@ class ReadBarrier {
   Ticket started_number_ = 0;
   LogMask changed_mask_ = 0;
   TokenBucket viewer_barriers_;
-  bool has_peer_ticket_ = false;  // Since the last start.
-  // Of the early tickets since the last start.
-  MonotonicTime early_start_time_ = MonotonicTime::max();
-  MonotonicTime early_reply_time_ = kDistantPast;
+  bool has_peer_ticket_ = false;                           // Since the last start.
+  bool is_routine_ = true;                                 // Of every pursued ticket since then.
+  MonotonicTime early_start_time_ = MonotonicTime::max();  // Of the early tickets since then.
+  MonotonicTime early_reply_time_ = kDistantPast;  // Until which a source may defer its own.
   MonotonicTime start_time_ = kDistantPast;
   MonotonicTime repeat_time_ = kDistantPast;
   Duration mean_duration_{};  // Of the barriers that were not early.

@@ -34,12 +34,16 @@ Payload share_body(const SegmentPointer& segment, std::size_t omitted_size) {
 
 }  // namespace
 
+bool SegmentSender::try_reserve_bytes(const NodeId& destination, std::size_t size) {
+  if (destination == context_.get_node_id()) return true;
+  if (!schedule_.empty() || drain_time_ > context_.get_time() + kBurstDuration) return false;
+  charge_uplink(size);
+  return true;
+}
+
 bool SegmentSender::try_send_chunks(const NodeId& destination, LogId log_id, std::uint64_t token,
                                     const PartialSegment& partial, std::size_t offset) {
-  if (destination != context_.get_node_id()) {
-    if (!schedule_.empty() || drain_time_ > context_.get_time() + kBurstDuration) return false;
-    charge_uplink(partial.get_size() - offset);
-  }
+  if (!try_reserve_bytes(destination, partial.get_size() - offset)) return false;
   pb::DeliveryMessage message;
   pb::ChunkPush& push = *message.mutable_chunk_push();
   push.set_token(token);

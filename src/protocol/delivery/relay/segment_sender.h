@@ -21,6 +21,8 @@ class SegmentSender {
  public:
   explicit SegmentSender(Context& context) : context_(context) {}
 
+  // For bytes that the caller sends itself. Returns false if the uplink is busy.
+  [[nodiscard]] bool try_reserve_bytes(const NodeId& destination, std::size_t size);
   // Sends `partial` from byte `offset` on. Chunks never wait, so they precede their segment's push:
   // returns false instead if the uplink is busy.
   [[nodiscard]] bool try_send_chunks(const NodeId& destination, LogId log_id, std::uint64_t token,

@@ -82,7 +82,8 @@ ReadBarrier::Ticket Stream::issue_early_ticket() {
       interval = std::min<Duration>(interval, std::chrono::microseconds(info.duration_us()));
     }
   }
-  return barrier_.issue_early_ticket(log_id_.number, advance_time_, interval);
+  return barrier_.issue_early_ticket(log_id_.number, advance_time_, interval,
+                                     !subscribers_.is_empty());
 }
 
 void Stream::handle_message(const NodeId& source, pb::DeliveryMessage& body) {
@@ -99,6 +100,15 @@ bool Stream::handle_notice(const NodeId& source, const pb::RenditionNotice& noti
   raise_retention_floor(notice.retention_floor());
   if (notice.has_live_edge() && !accept_live_edge(source, notice.live_edge())) return false;
   return live_edge_ && get_next_log_index(&*live_edge_) >= notice.next_log_index();
+}
+
+void Stream::handle_inline_segment(const NodeId& source, std::uint64_t token,
+                                   pb::RenditionNotice notice) {
+  pb::Push push;
+  push.set_token(token);
+  push.mutable_live_edge()->Swap(notice.mutable_live_edge());
+  push.mutable_segment()->Swap(notice.mutable_segment());
+  handle_push(source, push);
 }
 
 void Stream::raise_retention_floor(Sequence floor) {

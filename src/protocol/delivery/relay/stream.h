@@ -51,8 +51,8 @@ class Stream {
   }
 
   // Each calls ReadBarrier for this rendition.
-  [[nodiscard]] ReadBarrier::Ticket issue_ticket() {
-    return barrier_.issue_ticket(log_id_.number, ReadBarrier::Requester::kViewer);
+  [[nodiscard]] ReadBarrier::Ticket issue_ticket(bool is_routine = false) {
+    return barrier_.issue_ticket(log_id_.number, ReadBarrier::Requester::kViewer, is_routine);
   }
   [[nodiscard]] ReadBarrier::Ticket issue_early_ticket();
   void pursue_tickets() { barrier_.pursue_tickets(log_id_.number); }
@@ -68,6 +68,8 @@ class Stream {
   void handle_message(const NodeId& source, pb::DeliveryMessage& body);
   // Likewise. Returns false unless this node's live edge then includes the sender's.
   bool handle_notice(const NodeId& source, const pb::RenditionNotice& notice);
+  // For the segment of a notice on the link `token`, after handle_notice.
+  void handle_inline_segment(const NodeId& source, std::uint64_t token, pb::RenditionNotice notice);
   void raise_retention_floor(Sequence floor);
   // Buffers and forwards the chunks. Changes nothing that an update or a viewer can see.
   void handle_chunk_push(const NodeId& source, pb::ChunkPush push);

@@ -1,6 +1,7 @@
 #include "delivery/relay/subscriber_table.h"
 
 #include <algorithm>
+#include <limits>
 #include <tuple>
 
 #include "core/digest.h"
@@ -12,6 +13,8 @@ namespace {
 constexpr Duration kSubscriptionLifetime = 8s;
 constexpr std::size_t kMinDirectEdgeCount = 3;
 constexpr Duration kFeederSelectionInterval = 1s;
+// The renditions of a ladder end a segment within about this time.
+constexpr Duration kMaxNoticeDeferral = 30ms;
 
 }  // namespace
 
@@ -65,12 +68,18 @@ void SubscriberTable::set_connected(bool connected) {
 void SubscriberTable::send_notices() {
   const LogMask changed_mask = std::exchange(changed_mask_, 0);
   const bool concerns_all = std::exchange(has_connection_changed_, false);
-  if (changed_mask == 0 && !concerns_all) return;
+  if (!std::exchange(has_published_, false) && changed_mask == 0 && !concerns_all) return;
+  bool has_deferred_notice = false;
   for (auto& [node_id, subscriber] : subscribers_) {
-    if (concerns_all || (subscriber.notice_mask & changed_mask) != 0) {
-      send_notice(node_id, subscriber, changed_mask, /*is_reply=*/false);
+    subscriber.changed_mask |= subscriber.notice_mask & changed_mask;
+    if (concerns_all || subscriber.needs_notice ||
+        (subscriber.changed_mask != 0 && !can_defer_notice(subscriber))) {
+      send_notice(node_id, subscriber, 0, /*is_reply=*/false);
     }
+    has_deferred_notice |= subscriber.changed_mask != 0;
   }
+  if (!has_deferred_notice) return deferral_timer_.cancel();
+  deferral_timer_.schedule_by(context_.get_time() + kMaxNoticeDeferral);
 }
 
 void SubscriberTable::publish_chunks(LogNumber number, const PartialSegment& partial,
@@ -96,6 +105,14 @@ void SubscriberTable::publish_segment(LogNumber number, const pb::LiveEdge& live
     PushState& push = subscriber.pushes[number];
     if (!push.includes(media_id)) continue;
     const std::size_t sent_size = push.get_sent_size(media_id.sequence);
+    has_published_ = true;
+    if (!media_id.is_part() && is_inline_size(segment->info()) && sent_size == 0 &&
+        !push.inline_segment && sender_.try_reserve_bytes(node_id, segment->body().size())) {
+      push.inline_segment = segment;
+      subscriber.needs_notice = true;
+      continue;
+    }
+    subscriber.needs_notice |= contains_log(subscriber.changed_mask | changed_mask_, number);
     sender_.send_push(node_id, {channel_id_, number}, subscriber.token, live_edge, segment,
                       media_id.is_part() ? 0 : sent_size);
     if (media_id.is_part() &&
@@ -166,6 +183,44 @@ bool SubscriberTable::apply_request(const NodeId& source, const pb::Subscribe& r
   return needs_notice;
 }
 
+bool SubscriberTable::is_inline_size(const pb::SegmentInfo& info) const {
+  return info.parts().empty() && info.size() <= context_.get_settings().max_inline_segment_bytes;
+}
+
+bool SubscriberTable::can_defer_notice(const Subscriber& subscriber) const {
+  bool awaits_segment = false;
+  Sequence newest_sequence = 0;  // The highest next_sequence among the changed renditions.
+  Sequence oldest_sequence =
+      std::numeric_limits<std::uint64_t>::max();  // The lowest among the others.
+  for (const LogNumber number : LogNumbers(subscriber.notice_mask)) {
+    const pb::LiveEdge* live_edge = get_view_(number).live_edge;
+    const bool is_live = live_edge != nullptr && !live_edge->window().empty() &&
+                         !live_edge->paused() && !live_edge->broadcast().ended();
+    if (!contains_log(subscriber.changed_mask, number)) {
+      if (is_live)
+        oldest_sequence = std::min<Sequence>(oldest_sequence, live_edge->next_sequence());
+      continue;
+    }
+    if (!is_live) return false;
+    const pb::SegmentInfo& info = *live_edge->window().rbegin();
+    if (!info.parts().empty()) return false;
+    newest_sequence = std::max<Sequence>(newest_sequence, live_edge->next_sequence());
+    if (!contains_log(subscriber.push_mask, number)) continue;
+    // Another source has listed a segment that this node will send in a notice when it arrives.
+    if (!subscriber.pushes[number].includes({info.sequence()}) || !is_inline_size(info)) {
+      return false;
+    }
+    awaits_segment = true;
+  }
+  return awaits_segment || oldest_sequence < newest_sequence;
+}
+
+void SubscriberTable::send_deferred_notices() {
+  for (auto& [node_id, subscriber] : subscribers_) {
+    if (subscriber.changed_mask != 0) send_notice(node_id, subscriber, 0, /*is_reply=*/false);
+  }
+}
+
 void SubscriberTable::send_notice(const NodeId& node_id, Subscriber& subscriber,
                                   LogMask live_edge_mask, bool is_reply) {
   pb::DeliveryMessage message;
@@ -175,10 +230,18 @@ void SubscriberTable::send_notice(const NodeId& node_id, Subscriber& subscriber,
   notice.set_is_reply(is_reply);
   notice.set_is_redundant(!is_reply && subscriber.push_mask == 0);
   notice.set_feeder_id(subscriber.feeder_id);
+  live_edge_mask |= std::exchange(subscriber.changed_mask, 0);
+  subscriber.needs_notice = false;
   for (const LogNumber number : LogNumbers(subscriber.notice_mask)) {
     const RenditionView view = get_view_(number);
     pb::RenditionNotice& rendition = *notice.add_renditions();
-    fill_rendition_notice(number, view, contains_log(live_edge_mask, number), rendition);
+    const SegmentPointer segment = std::exchange(subscriber.pushes[number].inline_segment, {});
+    if (segment && view.live_edge != nullptr &&
+        find_window_entry(*view.live_edge, segment->info().sequence()) != nullptr) {
+      *rendition.mutable_segment() = *segment;
+    }
+    fill_rendition_notice(
+        number, view, contains_log(live_edge_mask, number) || rendition.has_segment(), rendition);
     std::optional<MediaId>& first_id = subscriber.pushes[number].first_push_id;
     if (!subscriber.feeder_id.empty()) {
       first_id.reset();

@@ -33,14 +33,15 @@ class SubscriberTable {
   // Each makes the next send_notices tell the subscribers.
   void set_connected(bool connected);
   void record_live_edge_change(LogNumber number) { changed_mask_ |= get_log_bit(number); }
-  // Sends each subscriber one notice of the changes since the last call.
+  // Sends each subscriber one notice of the changes since its last. One that gains nothing from
+  // them yet gets it up to 30 ms later, together with the rest of the ladder.
   void send_notices();
 
   // Sends each subscriber for which is_pushed is true the bytes of `partial` that it lacks, unless
   // they are fewer than `min_size` or the uplink is busy.
   void publish_chunks(LogNumber number, const PartialSegment& partial, std::size_t min_size);
   // Sends those subscribers `segment`, which may be a part, without the bytes that they have got as
-  // chunks or parts.
+  // chunks or parts. A small segment travels in the next notice instead.
   void publish_segment(LogNumber number, const pb::LiveEdge& live_edge,
                        const SegmentPointer& segment);
   // Makes later notices state that nothing before `media_id` will be pushed.
@@ -60,6 +61,7 @@ class SubscriberTable {
     std::optional<MediaId> first_push_id;  // Empty unless this node pushes.
     Sequence chunk_sequence = 0;
     std::size_t sent_chunk_size = 0;  // Of segment chunk_sequence.
+    SegmentPointer inline_segment;    // For the next notice.
 
     [[nodiscard]] bool includes(MediaId media_id) const {
       return first_push_id && *first_push_id <= media_id;
@@ -74,6 +76,8 @@ class SubscriberTable {
     MonotonicTime renewal_time;
     LogMask notice_mask = 0;
     LogMask push_mask = 0;
+    LogMask changed_mask = 0;     // The live edges that the next notice must have.
+    bool needs_notice = false;    // At the next send_notices.
     bool accepts_feeder = false;  // Implies a push_mask.
     NodeId feeder_id;             // Empty unless another edge supplies the segments.
     Throttle feeder_throttle;
@@ -82,7 +86,11 @@ class SubscriberTable {
 
   // Returns true if the subscriber must learn of the result.
   bool apply_request(const NodeId& source, const pb::Subscribe& request, Subscriber& subscriber);
-  // The notice has the live edges of `live_edge_mask`.
+  [[nodiscard]] bool is_inline_size(const pb::SegmentInfo& info) const;
+  // True if the subscriber's changes can wait for further ones.
+  [[nodiscard]] bool can_defer_notice(const Subscriber& subscriber) const;
+  void send_deferred_notices();
+  // The notice has the live edges of `live_edge_mask`, and those that have changed.
   void send_notice(const NodeId& node_id, Subscriber& subscriber, LogMask live_edge_mask,
                    bool is_reply);
   void update_masks();
@@ -100,8 +108,10 @@ class SubscriberTable {
   LogMask notice_mask_ = 0;
   LogMask push_mask_ = 0;
   LogMask changed_mask_ = 0;
+  bool has_published_ = false;  // Since the last send_notices.
   bool connected_ = true;
   bool has_connection_changed_ = false;
+  Timer deferral_timer_{context_.get_timers(), [this] { send_deferred_notices(); }};
 };
 
 }  // namespace vmesh::delivery

@@ -32,6 +32,8 @@ constexpr Duration kFeederTimeout = 850ms;
 constexpr Duration kQuorumTimeout = 500ms;
 // A notice may trail another source's by this much plus one round trip.
 constexpr Duration kLagTolerance = 50ms;
+// The same from a source that does not push the rendition. Each tier may defer such a notice.
+constexpr Duration kRedundantLagTolerance = 200ms;
 // The same for the first notice, which may wait for subscriptions and handshakes further up.
 constexpr Duration kFirstNoticeTolerance = 750ms;
 // The pushes return to a preferred source after it has been healthy for this long.
@@ -282,9 +284,12 @@ void Upstream::update_health(Link& link) {
 
 bool Upstream::is_lagging(const Link& link) {
   MonotonicTime deadline = MonotonicTime::max();
-  for (const Progress& progress : link.progress) {
+  for (const LogNumber number : LogNumbers(link.sent_demand.notice_mask)) {
+    const Progress& progress = link.progress[number];
     if (!progress.lagging_since) continue;
-    const Duration tolerance = progress.next_log_index == 0 ? kFirstNoticeTolerance : kLagTolerance;
+    Duration tolerance =
+        contains_log(link.sent_demand.push_mask, number) ? kLagTolerance : kRedundantLagTolerance;
+    if (progress.next_log_index == 0) tolerance = kFirstNoticeTolerance;
     deadline = std::min(deadline, *progress.lagging_since + tolerance * backoff_factor_);
   }
   if (deadline == MonotonicTime::max() || !timer_.is_due(deadline)) return false;

@@ -578,7 +578,7 @@ MediaResponder::Decision MediaResponder::fetch_segment(HeldRequest& held, Stream
 }
 
 bool MediaResponder::confirm_live_edge(HeldRequest& held, Stream& stream) {
-  if (!held.ticket) held.ticket = stream.issue_ticket();
+  if (!held.ticket) held.ticket = stream.issue_ticket(held.request.is_playing);
   if (stream.is_confirmed(*held.ticket)) return true;
   if (held.has_blocked) stream.pursue_tickets();
   return false;
