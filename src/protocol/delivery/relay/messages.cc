@@ -27,8 +27,8 @@ bool is_ahead(const pb::DeliveryMessage& body) {
 
 }  // namespace
 
-Duration get_reply_timeout(const Context& context, const NodeId& peer) {
-  return std::max(kMinReplyTimeout, 2 * context.get_link(peer).get_reply_timeout());
+Duration get_reply_timeout(const LinkEstimate& link) {
+  return std::max(kMinReplyTimeout, 2 * std::max(link.get_reply_timeout(), link.get_load_delay()));
 }
 
 void send_message(Context& context, const NodeId& destination, LogId log_id,

@@ -10,8 +10,11 @@ namespace vmesh::delivery {
 
 inline constexpr Duration kMinReplyTimeout = 150ms;
 
-// Returns the time after which `peer` counts as having left a request unanswered.
-[[nodiscard]] Duration get_reply_timeout(const Context& context, const NodeId& peer);
+// Returns the time after which a peer counts as having left a request unanswered.
+[[nodiscard]] Duration get_reply_timeout(const LinkEstimate& link);
+[[nodiscard]] inline Duration get_reply_timeout(const Context& context, const NodeId& peer) {
+  return get_reply_timeout(context.get_link(peer));
+}
 
 // Sends `body` in an envelope for `log_id`, on Lane::kBulk if it carries bytes of a segment.
 void send_message(Context& context, const NodeId& destination, LogId log_id,

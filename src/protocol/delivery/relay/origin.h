@@ -67,7 +67,7 @@ class Origin {
   SegmentSender& sender_;
   log::SavedSegments& saved_segments_;
   std::map<ChannelId, Publication> publications_;
-  std::set<ChannelId> changed_channels_;  // In the current batch.
+  std::set<ChannelId> changed_channels_;                      // In the current batch.
   std::vector<std::shared_ptr<Barrier>> confirmed_barriers_;  // Likewise.
   // Retention floors from barrier requests, until the replica has reached them.
   std::map<LogId, Sequence> raised_floors_;

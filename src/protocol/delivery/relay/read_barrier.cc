@@ -9,6 +9,8 @@ namespace vmesh::delivery {
 namespace {
 
 constexpr Duration kPacingInterval = 20ms;
+// Under load. Three tiers must still fit into ReadBarrier::kTimeout.
+constexpr Duration kMaxPacingInterval = 400ms;
 // Polling viewers get the pacing interval for about a second, and then this rate.
 constexpr double kViewerBarrierBurstCount = 50;
 constexpr double kViewerBarriersPerSecond = 10;
@@ -140,7 +142,7 @@ void ReadBarrier::send_due_requests(bool has_new_source) {
       urgent_mask |= bit;
     }
   }
-  const Duration retry_interval = kRetryInterval * upstream_.get_backoff_factor();
+  const Duration retry_interval = apply_backoff(kRetryInterval);
   const bool is_repeat_due =
       unrepeated_mask != 0 || ((overdue_mask & waiting_mask) != 0 &&
                                (has_new_source || timer_.is_due(repeat_time_ + retry_interval)));
@@ -186,9 +188,16 @@ void ReadBarrier::remove_renditions(LogMask mask, Ticket last_number) {
   }
 }
 
+// The link repairs a loss by itself, so a repetition under load would only add to the queues.
+Duration ReadBarrier::apply_backoff(Duration delay) const {
+  return std::max(delay * upstream_.get_backoff_factor(), delay + 3 * upstream_.get_load_delay());
+}
+
 bool ReadBarrier::is_start_due(LogMask urgent_mask, LogMask early_mask) {
   if ((urgent_mask | early_mask) == 0) return false;
-  MonotonicTime time = start_time_ + kPacingInterval * upstream_.get_backoff_factor();
+  MonotonicTime time =
+      start_time_ + std::max(kPacingInterval * upstream_.get_backoff_factor(),
+                             std::min(upstream_.get_load_delay() / 2, kMaxPacingInterval));
   if (urgent_mask != 0 && has_peer_ticket_) return timer_.is_due(time);
   time = std::max(time, viewer_barriers_.get_refill_time());
   // Without an early ticket, an abandoned one is left.
@@ -210,8 +219,8 @@ void ReadBarrier::start_barrier(LogMask mask, LogMask waiting_mask, bool is_over
     for (const Upstream::Link& link : upstream_.get_links()) upstream_.probe_link(link.token);
   }
   const bool is_early = (mask & waiting_mask) == 0 && !is_overdue;
-  const Duration delay = std::clamp(2 * mean_duration_, kMinOverdueDelay, kMaxOverdueDelay) *
-                         upstream_.get_backoff_factor();
+  const Duration delay =
+      apply_backoff(std::clamp(2 * mean_duration_, kMinOverdueDelay, kMaxOverdueDelay));
   Barrier& barrier = barriers_.emplace_back(Barrier{
       .number = ++started_number_,
       .token = context_.generate_token(),

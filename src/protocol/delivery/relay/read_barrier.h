@@ -96,6 +96,7 @@ class ReadBarrier {
   LogMask add_vote(Barrier& barrier, const NodeId& source, const pb::Message& message,
                    LogMask mask) const;
   void remove_renditions(LogMask mask, Ticket last_number);
+  [[nodiscard]] Duration apply_backoff(Duration delay) const;
   [[nodiscard]] bool is_start_due(LogMask urgent_mask, LogMask early_mask);
   void start_barrier(LogMask mask, LogMask waiting_mask, bool is_overdue);
   // Returns the fewest sources whose answers suffice, and those that get a subscription anyway.

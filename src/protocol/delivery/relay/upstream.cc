@@ -145,17 +145,7 @@ void Upstream::handle_busy(const pb::Busy& busy) {
 }
 
 bool Upstream::select_sources() {
-  backoff_factor_ = kMaxBackoffFactor;
-  const bool has_regular_link = std::ranges::any_of(
-      links_, [](const Link& link) { return has_role(link, Source::Role::kRegular); });
-  for (const Link& link : links_) {
-    if (backoff_factor_ == 1 || (has_regular_link && !has_role(link, Source::Role::kRegular))) {
-      continue;
-    }
-    backoff_factor_ = std::min(
-        backoff_factor_,
-        static_cast<int>(get_reply_timeout(context_, link.source.node_id) / kMinReplyTimeout));
-  }
+  update_backoff();
   for (Link& link : links_) update_health(link);
   const bool has_enabled_link = enable_links();
   update_connected();
@@ -192,9 +182,7 @@ void Upstream::probe_link(std::uint64_t token) {
   link.is_probe_requested |=
       link.is_enabled && !link.unanswered_since && !link.retry_time &&
       timer_.is_due(link.probe_time + kProbeInterval * backoff_factor_) &&
-      timer_.is_due(
-          link.probe_time +
-          std::min(2 * context_.get_link(link.source.node_id).processing_delay, kMaxRetryInterval));
+      timer_.is_due(link.probe_time + 2 * context_.get_link(link.source.node_id).get_load_delay());
 }
 
 void Upstream::send_barrier(const Link& link, pb::BarrierRequest request) {
@@ -262,12 +250,26 @@ void Upstream::record_progress(Link& link, const pb::RenditionNotice& notice) {
   }
 }
 
+void Upstream::update_backoff() {
+  backoff_factor_ = kMaxBackoffFactor;
+  load_delay_ = links_.empty() ? Duration() : kMaxRetryInterval;
+  const bool has_regular_link = std::ranges::any_of(
+      links_, [](const Link& link) { return has_role(link, Source::Role::kRegular); });
+  for (const Link& link : links_) {
+    if (has_regular_link && !has_role(link, Source::Role::kRegular)) continue;
+    const LinkEstimate estimate = context_.get_link(link.source.node_id);
+    backoff_factor_ =
+        std::min(backoff_factor_, static_cast<int>(get_reply_timeout(estimate) / kMinReplyTimeout));
+    load_delay_ = std::min(load_delay_, estimate.get_load_delay());
+  }
+}
+
 void Upstream::update_health(Link& link) {
   if (!link.is_enabled) return;
   const MonotonicTime now = context_.get_time();
-  link.is_silent =
-      link.unanswered_since &&
-      timer_.is_due(*link.unanswered_since + get_reply_timeout(context_, link.source.node_id));
+  link.is_silent = link.unanswered_since &&
+                   timer_.is_due(*link.unanswered_since +
+                                 get_reply_timeout(context_.get_link(link.source.node_id)));
   // Leaving a source for a slow handshake would start more handshakes.
   if (link.is_silent && !link.unresponsive_since && context_.is_connecting(link.source.node_id)) {
     link.is_silent = timer_.is_due(now + kHandshakePollInterval);
@@ -290,7 +292,8 @@ bool Upstream::is_lagging(const Link& link) {
     Duration tolerance =
         contains_log(link.sent_demand.push_mask, number) ? kLagTolerance : kRedundantLagTolerance;
     if (progress.next_log_index == 0) tolerance = kFirstNoticeTolerance;
-    deadline = std::min(deadline, *progress.lagging_since + tolerance * backoff_factor_);
+    deadline =
+        std::min(deadline, *progress.lagging_since + tolerance * backoff_factor_ + load_delay_);
   }
   if (deadline == MonotonicTime::max() || !timer_.is_due(deadline)) return false;
   Duration round_trip_time{};
@@ -402,9 +405,10 @@ bool Upstream::is_probe_due(const Link& link) {
   if (!link.is_healthy) {
     const Duration age = link.probe_time - link.unresponsive_since.value_or(link.probe_time);
     const Duration interval =
-        std::max({kRetryInterval * backoff_factor_, std::min(age / 2, kMaxSilenceRetryInterval),
-                  2 * context_.get_link(link.source.node_id).processing_delay});
-    return timer_.is_due(link.probe_time + std::min(interval, kMaxRetryInterval));
+        std::max(kRetryInterval * backoff_factor_, std::min(age / 2, kMaxSilenceRetryInterval));
+    return timer_.is_due(link.probe_time +
+                         std::max(std::min(interval, kMaxRetryInterval),
+                                  2 * context_.get_link(link.source.node_id).get_load_delay()));
   }
   return link.demand.notice_mask != 0 &&
          timer_.is_due(std::max(link.probe_time + kIdleProbeInterval,

@@ -103,6 +103,10 @@ class Upstream {
   // source is slow. Retries would then only add to the load.
   [[nodiscard]] int get_backoff_factor() const { return backoff_factor_; }
 
+  // The delay that a shortage of CPU time or a shared queue adds on the way to every regular
+  // source.
+  [[nodiscard]] Duration get_load_delay() const { return load_delay_; }
+
  private:
   struct Rendition {
     LogIndex next_log_index = 0;
@@ -112,6 +116,7 @@ class Upstream {
   [[nodiscard]] Link create_link(Source source, std::uint64_t token) const;
   [[nodiscard]] Link& get_link(std::uint64_t token);
   void record_progress(Link& link, const pb::RenditionNotice& notice);
+  void update_backoff();
   void update_health(Link& link);
   [[nodiscard]] bool is_lagging(const Link& link);
   // True if `link` has been unresponsive for `duration`.
@@ -141,6 +146,7 @@ class Upstream {
   std::uint64_t push_token_ = 0;
   MonotonicTime feeder_failure_time_ = kDistantPast;
   int backoff_factor_ = 1;
+  Duration load_delay_{};
   bool is_connected_ = true;
 };
 
