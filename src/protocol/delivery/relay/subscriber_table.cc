@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kSubscriptionLifetime = 8s;
 constexpr std::size_t kMinDirectEdgeCount = 3;
 constexpr Duration kFeederSelectionInterval = 1s;
+// Beyond that load delay, a small chunk costs more waiting than its early arrival saves.
+constexpr Duration kMaxChunkLoadDelay = 50ms;
+constexpr std::size_t kMinLoadedChunkSize = 256 << 10;
 // The renditions of a ladder end a segment within about this time.
 constexpr Duration kMaxNoticeDeferral = 30ms;
 
@@ -86,6 +89,9 @@ void SubscriberTable::publish_chunks(LogNumber number, const PartialSegment& par
                                      std::size_t min_size) {
   const std::size_t size = partial.get_size();
   if (size > ChunkBuffer::kMaxSize) return;
+  if (context_.get_link(context_.get_node_id()).get_load_delay() > kMaxChunkLoadDelay) {
+    min_size = std::max(min_size, kMinLoadedChunkSize);
+  }
   for (auto& [node_id, subscriber] : subscribers_) {
     PushState& push = subscriber.pushes[number];
     const std::size_t offset = push.get_sent_size(partial.sequence);
