@@ -25,7 +25,7 @@ class CpuLimiterTest : public testing::Test {
       sample.protocol_cpu_time_total += scale_interval(kProtocolCores);
       sample.viewer_cpu_time_total +=
           scale_interval(std::min(viewer_cores, std::max(quota_cores - kProtocolCores, 0.05)));
-      limiter.add_sample(now += kInterval, sample, is_throttled ? 300ms : 90ms);
+      limiter.add_sample(now += kInterval, sample, is_throttled ? 150ms : 45ms);
     }
     return to_seconds(throttled_time) / to_seconds(duration);
   }

@@ -362,13 +362,13 @@ TEST_F(JoinRouterTest, DeflectsViewersOnlyWhileSaturatedWithNothingLeftToWithdra
   network.join_channel(kEdge);
   network.queue_delay = 4s;
   network.run_for(1s);
-  EXPECT_FALSE(overload.is_deflecting_viewers());
+  EXPECT_FALSE(overload.get_status().deflects_viewers);
   set_utilization(0.95);
   network.run_for(20s);
-  EXPECT_TRUE(overload.is_deflecting_viewers());
+  EXPECT_TRUE(overload.get_status().deflects_viewers);
   network.queue_delay = 1s;
   network.run_for(2s);
-  EXPECT_FALSE(overload.is_deflecting_viewers());
+  EXPECT_FALSE(overload.get_status().deflects_viewers);
 }
 
 TEST_F(JoinRouterTest, SendsAdmittedViewerToLessLoadedNodeWhenAllAreBusy) {

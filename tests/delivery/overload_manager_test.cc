@@ -26,8 +26,8 @@ class OverloadManagerTest : public testing::TestWithParam<Bottleneck> {
   }
 
   static void expect_full_service(const QueueingModel& model) {
-    EXPECT_EQ(model.get_controller().get_withdrawn_count(), 0U);
-    EXPECT_FALSE(model.get_controller().is_refusing_rewind());
+    EXPECT_EQ(model.get_manager().get_status().withdrawn_count, 0U);
+    EXPECT_FALSE(model.get_manager().is_refusing_rewind({}));
   }
 };
 
@@ -100,11 +100,11 @@ TEST(OverloadManagerCapacityTest, FollowsACpuQuotaThatChanges) {
   model.run_for(40s);
   model.cores = 0.04;
   model.run_for(30s);
-  EXPECT_GE(model.get_controller().get_withdrawn_count(), 2U);
+  EXPECT_GE(model.get_manager().get_status().withdrawn_count, 2U);
   EXPECT_EQ(model.run_for(10s).stalled_s, 0);
   model.cores = 0.1;
   model.run_for(15s);
-  EXPECT_EQ(model.get_controller().get_withdrawn_count(), 0U);
+  EXPECT_EQ(model.get_manager().get_status().withdrawn_count, 0U);
 }
 
 TEST(OverloadManagerCapacityTest, WithdrawsNothingFromViewersThatStepDownForASmallerQuota) {
@@ -119,21 +119,21 @@ TEST(OverloadManagerCapacityTest, WithdrawsNothingFromViewersThatStepDownForASma
 
 TEST(OverloadManagerCapacityTest, CountsEarlierJoinsAgainstACapacityThatIsMeasuredLater) {
   Context context({}, 1, MonotonicTime{});
-  OverloadManager controller(context);
+  OverloadManager manager(context);
   pb::AdmitRequest request;
   request.set_bound(pb::AdmitRequest::BOUND_CAPACITY);
   request.add_bitrates_bps(3'000'000);
   for (int index = 0; index < 50; ++index)
-    ASSERT_TRUE(controller.admit_viewer({}, request, true).admitted());
+    ASSERT_TRUE(manager.admit_viewer({}, request, true).admitted());
   // 40 Mbit/s take 40% of the viewer threads, so those joins alone exceed the capacity.
   ResourceSample sample;
   for (int index = 0; index < 12; ++index) {
-    controller.handle_resource_sample(sample);
+    manager.handle_resource_sample(sample);
     context.set_time(context.get_time() + 250ms);
     sample.viewer_bytes_total += 1'250'000;
     sample.viewer_busy_time_total = sample.viewer_playing_time_total += 100ms;
   }
-  EXPECT_FALSE(controller.admit_viewer({}, request, true).admitted());
+  EXPECT_FALSE(manager.admit_viewer({}, request, true).admitted());
 }
 
 }  // namespace

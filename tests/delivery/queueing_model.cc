@@ -42,7 +42,7 @@ QueueingModel::QueueingModel(double cores, double uplink_bps, std::uint64_t seed
   for (const double bitrate_bps : kBitratesBps) {
     config_.add_renditions()->set_bitrate_bps(static_cast<std::uint64_t>(bitrate_bps));
   }
-  controller_.register_ladder(config_);
+  manager_.register_ladder(config_);
 }
 
 double QueueingModel::compute_capacity(bool is_lowest) const {
@@ -96,10 +96,10 @@ QueueingModel::Result QueueingModel::run_for(Duration duration) {
     run_server();
     if (now.time_since_epoch() % kSampleInterval != Duration::zero()) continue;
     play_media();
-    const std::size_t withdrawn_count = controller_.get_withdrawn_count();
+    const std::size_t withdrawn_count = manager_.get_withdrawn_count(config_);
     sample_.viewer_queue_delay = segments_.empty() ? 0s : now - segments_.front().queue_time;
-    controller_.handle_resource_sample(sample_);
-    if (controller_.get_withdrawn_count() > withdrawn_count) ++result_.withdrawal_count;
+    manager_.handle_resource_sample(sample_);
+    if (manager_.get_withdrawn_count(config_) > withdrawn_count) ++result_.withdrawal_count;
   }
   return result_;
 }
@@ -120,7 +120,7 @@ std::int64_t QueueingModel::get_live_sequence() const {
 void QueueingModel::send_request(std::size_t index) {
   Viewer& viewer = viewers_[index];
   if (viewer.has_left) return;
-  const std::size_t top_index = controller_.get_withdrawn_count();
+  const std::size_t top_index = manager_.get_withdrawn_count(config_);
   const bool is_connected = viewer.is_admitted && viewer.rendition_index >= top_index;
   viewer.rendition_index = std::max(viewer.rendition_index, top_index);
   if (!is_connected) {
@@ -128,7 +128,7 @@ void QueueingModel::send_request(std::size_t index) {
   } else if (viewer.next_sequence > get_live_sequence()) {
     request_times_.emplace(MonotonicTime{} + viewer.next_sequence * kTargetDuration, index);
   } else {
-    controller_.record_segment_requests(
+    manager_.record_segment_requests(
         config_, kSourceLog + static_cast<LogNumber>(viewer.rendition_index), 1);
     segments_.push_back(
         {index, context_.get_time(), kSegmentS * kBitratesBps.at(viewer.rendition_index)});
@@ -144,14 +144,14 @@ void QueueingModel::finish_handshake(const Job& job) {
   for (const double bitrate_bps : kBitratesBps) {
     request.add_bitrates_bps(static_cast<std::uint64_t>(bitrate_bps));
   }
-  if (controller_.admit_viewer(config_, request, true).admitted()) {
+  if (manager_.admit_viewer(config_, request, true).admitted()) {
     viewer.is_admitted = true;
     viewer.next_sequence = get_live_sequence() + 1 - kInitialSegmentCount;
     ++sample_.viewer_start_total;
     return send_request(job.viewer_index);
   }
   ++result_.refusal_count;
-  request_times_.emplace(context_.get_time() + controller_.schedule_retry_s(true) * 1s,
+  request_times_.emplace(context_.get_time() + manager_.schedule_retry_s(true) * 1s,
                          job.viewer_index);
 }
 
@@ -167,7 +167,7 @@ void QueueingModel::finish_segment(const Job& job) {
     viewer.rendition_index = std::min(viewer.rendition_index + 1, kBitratesBps.size() - 1);
   } else if (viewer.fast_fetch_count >= kStepUpFetchCount &&
              viewer.rendition_index >
-                 std::max(viewer.preferred_index, controller_.get_withdrawn_count())) {
+                 std::max(viewer.preferred_index, manager_.get_withdrawn_count(config_))) {
     --viewer.rendition_index;
     viewer.fast_fetch_count = 0;
   }
@@ -181,7 +181,7 @@ bool QueueingModel::is_overdue() const {
 // As in EgressScheduler, an overdue segment gets every other turn.
 QueueingModel::Job QueueingModel::take_segment() {
   was_turn_overdue_ = !was_turn_overdue_ && is_overdue();
-  const auto position = controller_.is_short_of_cpu() && !was_turn_overdue_
+  const auto position = manager_.get_status().is_short_of_cpu && !was_turn_overdue_
                             ? std::ranges::min_element(segments_, {}, &Job::bits)
                             : segments_.begin();
   const Job job = *position;

@@ -28,7 +28,7 @@ class QueueingModel {
 
   static constexpr int kCabinetCount = 6;
 
-  // The threads may use `cores`, which the controller does not know.
+  // The threads may use `cores`, which the manager does not know.
   QueueingModel(double cores, double uplink_bps, std::uint64_t seed);
 
   // Returns how many viewers the node can serve at the lowest, or at their preferred, rendition.
@@ -42,7 +42,7 @@ class QueueingModel {
   Result run_for(Duration duration);
 
   [[nodiscard]] int count_playing() const;
-  [[nodiscard]] const OverloadManager& get_controller() const { return controller_; }
+  [[nodiscard]] const OverloadManager& get_manager() const { return manager_; }
 
   double cores;
   bool viewers_adapt = true;  // Otherwise they step down only from a withdrawn rendition.
@@ -79,7 +79,7 @@ class QueueingModel {
   std::mt19937_64 random_;
   pb::ChannelConfig config_;
   Context context_;
-  OverloadManager controller_{context_};
+  OverloadManager manager_{context_};
   std::vector<Viewer> viewers_;
   std::multimap<MonotonicTime, std::size_t> request_times_;  // Of the viewers that are not queued.
   std::deque<Job> handshakes_;

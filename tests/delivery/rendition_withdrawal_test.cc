@@ -17,14 +17,14 @@ class RenditionWithdrawalTest : public testing::Test {
   RenditionWithdrawalTest() {
     pb::ChannelConfig config;
     for (int index = 0; index < 4; ++index) config.add_renditions();
-    controller.register_ladder(config);
+    manager.register_ladder(config);
   }
 
   // `demand` is the utilization with every rendition offered. Returns how often the state changed.
   int run_load(double demand, Duration duration) {
     int change_count = 0;
     for (Duration elapsed{}; elapsed < duration; elapsed += 250ms) {
-      const std::size_t withdrawn_count = controller.get_withdrawn_count();
+      const std::size_t withdrawn_count = manager.get_status().withdrawn_count;
       const double utilization = demand / (1U << withdrawn_count);
       if (context_.get_time().time_since_epoch() % 2s == Duration::zero()) {
         sample_.viewer_bytes_total +=
@@ -34,10 +34,10 @@ class RenditionWithdrawalTest : public testing::Test {
       if (utilization > 1) {
         pb::AdmitRequest request;
         request.set_bound(pb::AdmitRequest::BOUND_CAPACITY);
-        static_cast<void>(controller.admit_viewer({}, request, true));
+        static_cast<void>(manager.admit_viewer({}, request, true));
       }
-      controller.handle_resource_sample(sample_);
-      change_count += static_cast<int>(controller.get_withdrawn_count() != withdrawn_count);
+      manager.handle_resource_sample(sample_);
+      change_count += static_cast<int>(manager.get_status().withdrawn_count != withdrawn_count);
       context_.set_time(context_.get_time() + 250ms);
     }
     return change_count;
@@ -48,26 +48,26 @@ class RenditionWithdrawalTest : public testing::Test {
   ResourceSample sample_;
 
  protected:
-  OverloadManager controller{context_};
+  OverloadManager manager{context_};
 };
 
 TEST_F(RenditionWithdrawalTest, ShedsNothingForBurstsBelowSeventyPercent) {
   EXPECT_EQ(run_load(0.69, 60s), 0);
-  EXPECT_FALSE(controller.is_refusing_rewind());
+  EXPECT_FALSE(manager.is_refusing_rewind({}));
 }
 
 TEST_F(RenditionWithdrawalTest, RarelyProbesUnderSustainedOverload) {
   EXPECT_LE(run_load(1.1, 300s), 11);
-  EXPECT_EQ(controller.get_withdrawn_count(), 1U);
+  EXPECT_EQ(manager.get_status().withdrawn_count, 1U);
 }
 
 TEST_F(RenditionWithdrawalTest, RestoresOneRenditionInADipOfADeepOverload) {
   run_load(12, 30s);
-  ASSERT_EQ(controller.get_withdrawn_count(), 3U);
-  for (int step = 0; step < 60 && controller.get_withdrawn_count() == 3; ++step) {
+  ASSERT_EQ(manager.get_status().withdrawn_count, 3U);
+  for (int step = 0; step < 60 && manager.get_status().withdrawn_count == 3; ++step) {
     run_load(8 * 0.69, 250ms);
   }
-  EXPECT_EQ(controller.get_withdrawn_count(), 2U);
+  EXPECT_EQ(manager.get_status().withdrawn_count, 2U);
 }
 
 TEST_F(RenditionWithdrawalTest, RestoresFullServiceWithinFifteenSeconds) {
@@ -76,8 +76,8 @@ TEST_F(RenditionWithdrawalTest, RestoresFullServiceWithinFifteenSeconds) {
       SCOPED_TRACE(testing::Message() << overload << " for " << to_seconds(duration) << " s");
       ASSERT_GT(run_load(overload, duration), 0);
       run_load(0.65, 15s);
-      EXPECT_EQ(controller.get_withdrawn_count(), 0U);
-      EXPECT_FALSE(controller.is_refusing_rewind());
+      EXPECT_EQ(manager.get_status().withdrawn_count, 0U);
+      EXPECT_FALSE(manager.is_refusing_rewind({}));
       run_load(0.65, 61s);
     }
   }

@@ -21,10 +21,10 @@ class TestWorker {
   explicit TestWorker(UplinkPacer& pacer) : scheduler(pacer) {}
 
   void start_response(WaiterId waiter_id, const int& segment, MonotonicTime now,
-                      bool is_urgent = false) {
+                      bool is_urgent = false, int priority_rank = 0) {
     unsent_sizes[waiter_id] = kSegmentSize;
     progress_times_[waiter_id] = now;
-    scheduler.add_waiter(waiter_id, {&segment, is_urgent}, now);
+    scheduler.add_waiter(waiter_id, {&segment, is_urgent, 0, priority_rank}, now);
     send_grants(now);
   }
 
@@ -85,6 +85,20 @@ TEST_F(EgressSchedulerTest, DelaysNothingOnAnUnlimitedUplink) {
   TestWorker unlimited_worker(unlimited_pacer);
   start_hot_responses(unlimited_worker, 10'000);
   EXPECT_TRUE(unlimited_worker.unsent_sizes.empty());
+}
+
+TEST_F(EgressSchedulerTest, GivesAHigherPriorityMostOfTheRateAndStarvesNoLowerOne) {
+  constexpr WaiterId kCount = 200;
+  const int high_segment = 0;
+  for (WaiterId id = 0; id < 2 * kCount; ++id) {
+    worker.start_response(id, id < kCount ? kHotSegment : high_segment, now, false,
+                          id < kCount ? 0 : 2);
+  }
+  run_for(1s);
+  const auto low_count =
+      std::distance(worker.unsent_sizes.begin(), worker.unsent_sizes.lower_bound(kCount));
+  EXPECT_LT(std::ssize(worker.unsent_sizes) - low_count, kCount - 75);
+  EXPECT_LT(low_count, kCount - 8);
 }
 
 TEST_F(EgressSchedulerTest, KeepsNoCreditFromAHigherRate) {

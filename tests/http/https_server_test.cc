@@ -355,7 +355,7 @@ TEST_F(HttpsServerTest, ServesAdmittedViewerAndNewestHandshakesAheadOfHandshakeB
     for (TcpClient& client : clients) replies.push_back(client.wait_for_input(0ms));
     observations.push(std::move(replies));
   };
-  start_server({.handshake_timeout = 60s});
+  start_server({.handshake_timeout = 60s, .max_handshake_wait = 60s});
   TcpClient admitted(server_->get_port());
   while (clients.size() < kBacklogCount) clients.emplace_back(server_->get_https_port());
   ASSERT_TRUE(wait_for_connection_count(kBacklogCount + 1));
@@ -369,6 +369,16 @@ TEST_F(HttpsServerTest, ServesAdmittedViewerAndNewestHandshakesAheadOfHandshakeB
   EXPECT_GT(std::count(replies.begin() + kBacklogCount / 2, replies.end(), true), 0);
   EXPECT_EQ(admitted.read_response().body, "plain");
   for (TcpClient& client : clients) EXPECT_EQ(client.read_bytes(1), "\x16");
+}
+
+TEST_F(HttpsServerTest, ClosesAndCountsAHandshakeThatHasWaitedTooLong) {
+  start_server({.max_handshake_wait = 0s});
+  server_->set_frozen(true);
+  TcpClient client(server_->get_https_port());
+  client.send_bytes(create_client_hello());
+  server_->set_frozen(false);
+  EXPECT_TRUE(is_closed_without_reply(client));
+  EXPECT_EQ(server_->get_statistics().closed_handshake_total, 1);
 }
 
 TEST_F(HttpsServerTest, SharesConnectionLimitBetweenPortsAndKeepsServingAdmittedViewers) {

@@ -8,6 +8,7 @@ namespace vmesh::sim {
 namespace {
 
 constexpr Duration kResourceSampleInterval = 1s;
+constexpr Duration kBusySampleInterval = 250ms;
 constexpr Duration kIngestRetransmissionTimeout = 5s;
 constexpr Duration kHungEncoderPollInterval = 100ms;
 constexpr Duration kMaxSlowFrameCost = 1200ms;
@@ -252,10 +253,13 @@ void NodeHost::sample_resources(Thread thread) {
   const ResourceSample sample{
       .disk_free_bytes = disk_.get_free_bytes(),
       .viewer_bytes_total = viewer_byte_count_,
+      .viewer_connection_count = static_cast<std::uint64_t>(viewer_connection_count_),
       .viewer_start_total = viewer_start_count_,
       .unix_time_ms = kStartUnixTimeMs + get_environment().get_time().time_since_epoch() / 1ms};
   thread == Thread::kMain ? handle_input(sample) : handle_delivery_input(sample);
-  get_environment().schedule(kResourceSampleInterval,
+  get_environment().schedule(thread == Thread::kDelivery && viewer_connection_count_ > 0
+                                 ? kBusySampleInterval
+                                 : kResourceSampleInterval,
                              bind_to_run([this, thread] { sample_resources(thread); }, thread));
 }
 

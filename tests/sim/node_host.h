@@ -63,6 +63,7 @@ class NodeHost : public Process {
   // Adds to the egress that the node measures.
   void add_viewer_bytes(std::uint64_t byte_count) { viewer_byte_count_ += byte_count; }
   // Counts a connection that requests its first segment.
+  void add_viewer_connections(int count) { viewer_connection_count_ += count; }
   void add_viewer_start() { ++viewer_start_count_; }
 
   // Returns the report of a stopped node as an empty one.
@@ -139,6 +140,7 @@ class NodeHost : public Process {
   std::uint64_t last_id_ = 0;
   std::uint64_t viewer_byte_count_ = 0;
   std::uint64_t viewer_start_count_ = 0;
+  std::int64_t viewer_connection_count_ = 0;
 };
 
 }  // namespace vmesh::sim

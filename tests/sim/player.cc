@@ -26,15 +26,26 @@ bool Player::is_playing() const {
   return segment_time_ > environment_.get_time() - kBufferedSegmentCount * kSegmentDuration;
 }
 
+void Player::stop_playing() {
+  ++request_number_;
+  connect_to(nullptr);
+}
+
+void Player::connect_to(NodeHost* node) {
+  if (node_ != nullptr) node_->add_viewer_connections(-1);
+  node_ = node;
+  if (node_ != nullptr) node_->add_viewer_connections(1);
+}
+
 void Player::join_channel() {
-  node_ = &cluster_.select_random_node();
+  connect_to(&cluster_.select_random_node());
   has_started_ = false;
   send_request({.kind = Kind::kJoin}, kMaxRedirectCount, [this](const ViewerResponse& response) {
     rendition_ = environment_.get_random().draw_element(parse_variant_names(*response.body));
     // The first variant names the node that admitted this viewer.
     const std::size_t offset = response.body->find("\nhttp://");
     if (offset != std::string::npos) {
-      node_ = cluster_.find_node_of_url(std::string_view(*response.body).substr(offset + 1));
+      connect_to(cluster_.find_node_of_url(std::string_view(*response.body).substr(offset + 1)));
     }
     reload_playlist();
   });
@@ -76,7 +87,7 @@ void Player::send_request(ViewerRequest request, int redirect_count,
         if (number != request_number_ || environment_.get_time() > deadline) return;
         if (response.status == 200) return handle_success(response);
         if (!response.location.empty() && redirect_count > 0) {
-          if (NodeHost* target = cluster_.find_node_of_url(response.location)) node_ = target;
+          if (NodeHost* target = cluster_.find_node_of_url(response.location)) connect_to(target);
           return send_request(request, redirect_count - 1, handle_success);
         }
         schedule_step(std::max<Duration>(kRetryDelay, std::chrono::seconds(response.retry_after_s)),

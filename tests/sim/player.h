@@ -16,13 +16,16 @@ class Player {
   Player(const Player&) = delete;
   Player& operator=(const Player&) = delete;
 
-  void stop_playing() { ++request_number_; }
+  void stop_playing();
+  [[nodiscard]] const std::string& get_channel() const { return channel_; }
   // True if its segments arrive before its buffer runs out.
   [[nodiscard]] bool is_playing() const;
 
  private:
   using Handler = std::function<void(const ViewerResponse&)>;
 
+  // `node` may be null.
+  void connect_to(NodeHost* node);
   void join_channel();
   void reload_playlist();
   void fetch_segment(Sequence limit);

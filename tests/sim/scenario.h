@@ -31,7 +31,7 @@ enum class Profile : std::uint8_t {
 };
 
 // The liveness checks of Profile::kSharedBottleneck.
-enum class BottleneckCheck : std::uint8_t { kMoves, kPackets, kRecovery };
+enum class BottleneckCheck : std::uint8_t { kMoves, kPackets, kRecovery, kAudience };
 
 [[nodiscard]] std::string_view get_profile_name(Profile profile);
 
@@ -66,6 +66,7 @@ struct Scenario {
   std::size_t frame_padding_bytes = 0;
   std::size_t segment_packet_count = 1;  // What a response with a segment adds to a PacketQueue.
   Duration max_creation_delay{};         // Gives the segments of the channels different phases.
+  std::uint64_t priority_seed = 0;  // With a channel's name, it selects the channel's priority.
   std::set<BottleneckCheck> skipped_checks;
   Duration retention = 600s;  // The setting of every node but one.
   Settings node_settings;     // Without `self` and `controllers`.

@@ -4,6 +4,8 @@
 #include <nlohmann/json.hpp>
 
 #include "core/channel.h"
+#include "core/channel_settings.h"
+#include "core/digest.h"
 
 namespace vmesh::sim {
 namespace {
@@ -13,6 +15,7 @@ constexpr Duration kCheckInterval = 50ms;
 constexpr Duration kRandomRequestInterval = 150ms;
 constexpr double kRewindProbability = 0.1;
 constexpr double kBadPublisherProbability = 0.01;
+constexpr std::array<const char*, kPriorityCount> kPriorityNames{"low", "normal", "high"};
 constexpr Duration kNormalDelay = 1s;
 constexpr Duration kNormalAdvanceInterval = 2500ms;
 constexpr Duration kEndTimeout = 4s;
@@ -22,6 +25,10 @@ constexpr double kVanishProbability = 0.15;
 constexpr std::size_t kMaxPendingRewindCount = 128;
 
 }  // namespace
+
+int select_priority_rank(const std::string& name, const Scenario& scenario) {
+  return static_cast<int>(compute_hash(name, scenario.priority_seed) % kPriorityCount);
+}
 
 std::string format_channel_request(const std::string& name, const Scenario& scenario) {
   nlohmann::json ladder = nlohmann::json::array();
@@ -35,6 +42,7 @@ std::string format_channel_request(const std::string& name, const Scenario& scen
                         {"ladder", ladder},
                         {"divergent", true},
                         {"playback", scenario.has_signed_channels ? "signed" : "public"},
+                        {"priority", kPriorityNames.at(select_priority_rank(name, scenario))},
                         {"low_latency", scenario.low_latency}}
       .dump();
 }

@@ -19,6 +19,9 @@ struct LivenessLimits {
   Duration rewind_delay = 4s;           // P3.
 };
 
+// Returns the channel's get_priority_rank.
+[[nodiscard]] int select_priority_rank(const std::string& name, const Scenario& scenario);
+
 struct ChannelClients {
   ChannelClients(ViewerClient& client, const std::string& channel, const std::string& stream_key);
 

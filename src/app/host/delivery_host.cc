@@ -7,7 +7,7 @@
 
 #include "core/delivery_port.h"
 #include "core/overloaded.h"
-#include "delivery/overload/overload_manager.h"
+#include "host/overload_metrics.h"
 #include "system/system.h"
 
 namespace vmesh::node {
@@ -68,13 +68,14 @@ DeliveryHost::DeliveryHost(Process& process, const NodeConfig& config,
            .uplink_bps = config.settings.self.uplink_bps(),
            .node_id = config.settings.self.id()},
           [this](ViewerRequest request) {
-            boost::asio::post(loop_.get_io_context(),
-                              [this, request = std::move(request)]() mutable {
-                                // The first viewers of a surge can fill the uplink within
-                                // kIdleSampleInterval.
-                                schedule_sample(kBusySampleInterval);
-                                handle_input(std::move(request));
-                              });
+            boost::asio::post(loop_.get_io_context(), [this, request = std::move(request),
+                                                       time = MonotonicClock::now()]() mutable {
+              request_waits_.add_wait(MonotonicClock::now() - time);
+              // The first viewers of a surge can fill the uplink within
+              // kIdleSampleInterval.
+              schedule_sample(kBusySampleInterval);
+              handle_input(std::move(request));
+            });
           }) {
   pthread_getcpuclockid(pthread_self(), &log_cpu_clock_);
   // The state machines rely on estimates that stay constant while they handle one input.
@@ -128,22 +129,11 @@ void DeliveryHost::set_faults(const net::EmulatedFaults& faults) {
 }
 
 void DeliveryHost::add_metrics(Metrics& metrics) const {
-  const auto add_gauge = [&](const char* name, const char* help, auto Snapshot::*field) {
-    metrics.add_gauge(name, help, [this, field] { return get_snapshot().*field; });
-  };
-  add_gauge("vmesh_subscribed_renditions", "Renditions that the node follows for viewers or peers.",
-            &Snapshot::subscribed_rendition_count);
-  add_gauge("vmesh_withdrawn_renditions",
-            "Top renditions of each channel that the node withholds under overload.",
-            &Snapshot::withdrawn_rendition_count);
-  add_gauge("vmesh_viewer_utilization",
-            "Share of the uplink or of the viewer threads in use, whichever is larger.",
-            &Snapshot::utilization);
-  add_gauge("vmesh_egress_limit_bits_per_second",
-            "The measured rate of the uplink, at most uplink_mbps.", &Snapshot::egress_limit_bps);
-  add_gauge("vmesh_viewer_cpu_limit_cores",
-            "CPU that the viewer threads may use without starving the node's two cores.",
-            &Snapshot::cpu_limit_cores);
+  metrics.add_gauge("vmesh_subscribed_renditions",
+                    "Renditions that the node follows for viewers or peers.",
+                    [this] { return get_snapshot().subscribed_rendition_count; });
+  add_overload_metrics(
+      metrics, [this] { return get_snapshot().overload; }, viewer_server_);
   metrics.add_gauge("vmesh_viewer_connections", "Open viewer connections.",
                     [this] { return viewer_server_.get_statistics().connection_count; });
   metrics.add_counter("vmesh_viewer_bytes_total", "Bytes of responses to viewers.",
@@ -230,6 +220,7 @@ void DeliveryHost::sample_resources() {
       ResourceSample{.viewer_bytes_total = viewers.bytes_total,
                      .viewer_unacknowledged_bytes = viewers.unacknowledged_bytes,
                      .peer_bytes_total = transport_.get_statistics().sent_bytes + log_bytes_total_,
+                     .received_bytes_total = transport_.get_statistics().received_bytes,
                      .viewer_connection_count = viewers.connection_count,
                      .viewer_queue_delay = viewers.queue_delay,
                      .viewer_start_total = viewers.start_total,
@@ -239,12 +230,18 @@ void DeliveryHost::sample_resources() {
                      .viewer_cpu_time_total = viewers.cpu_time_total,
                      .protocol_cpu_time_total = read_cpu_time(CLOCK_THREAD_CPUTIME_ID),
                      .log_cpu_time_total = read_cpu_time(log_cpu_clock_),
+                     .request_waits = request_waits_,
+                     .response_waits = viewers.response_waits,
+                     .handshake_waits = viewers.handshake_waits,
                      .unix_time_ms = read_unix_time_ms()});
-  const delivery::OverloadManager& overload = core_.get_overload_manager();
-  viewer_server_.set_limits({.egress_bps = overload.get_monitor().get_egress_limit_bps(),
-                             .cores = overload.get_monitor().get_cpu_limit_cores(),
-                             .is_short_of_cpu = overload.is_short_of_cpu(),
-                             .deflects_viewers = overload.is_deflecting_viewers()});
+  overload_status_ = core_.get_overload_manager().get_status();
+  viewer_server_.set_limits({.egress_bps = overload_status_.egress_limit_bps,
+                             .cores = overload_status_.cpu_limit_cores,
+                             .is_short_of_cpu = overload_status_.is_short_of_cpu,
+                             .deflects_viewers = overload_status_.deflects_viewers,
+                             .refuses_new_viewers = overload_status_.refuses_new_viewers,
+                             .join_share = overload_status_.join_share,
+                             .handshakes_per_second = overload_status_.handshake_limit});
   update_snapshot();
   sample_time_ = MonotonicClock::now();
   schedule_sample(viewers.connection_count > 0 ? kBusySampleInterval : kIdleSampleInterval);
@@ -260,13 +257,9 @@ void DeliveryHost::schedule_sample(Duration interval) {
 }
 
 void DeliveryHost::update_snapshot() {
-  const delivery::OverloadManager& overload = core_.get_overload_manager();
   const Snapshot snapshot{.peers = transport_.get_statistics(),
                           .subscribed_rendition_count = core_.count_subscribed_renditions(),
-                          .withdrawn_rendition_count = overload.get_withdrawn_count(),
-                          .utilization = overload.get_monitor().get_utilization(),
-                          .egress_limit_bps = overload.get_monitor().get_egress_limit_bps(),
-                          .cpu_limit_cores = overload.get_monitor().get_cpu_limit_cores()};
+                          .overload = overload_status_};
   const std::lock_guard lock(snapshot_mutex_);
   snapshot_ = snapshot;
 }

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "delivery/overload/overload_manager.h"
 #include "host/event_loop.h"
 #include "host/mailbox.h"
 #include "host/node_config.h"
@@ -47,10 +48,7 @@ class DeliveryHost {
   struct Snapshot {
     net::PeerStatistics peers;
     std::size_t subscribed_rendition_count = 0;
-    std::size_t withdrawn_rendition_count = 0;
-    double utilization = 0;
-    double egress_limit_bps = 0;
-    double cpu_limit_cores = 0;
+    delivery::OverloadManager::Status overload;
   };
 
   [[nodiscard]] Snapshot get_snapshot() const;
@@ -79,6 +77,8 @@ class DeliveryHost {
   std::shared_ptr<const delivery::SteeringSnapshot> steering_snapshot_;  // The viewer server's.
   std::uint64_t charged_peer_bytes_ = 0;
   clockid_t log_cpu_clock_{};
+  WaitTotals request_waits_;
+  delivery::OverloadManager::Status overload_status_ = core_.get_overload_manager().get_status();
   std::atomic<std::uint64_t> log_bytes_total_ = 0;
   mutable std::mutex snapshot_mutex_;
   Snapshot snapshot_;

@@ -176,6 +176,7 @@ void Connection::request_resource(std::string_view target, bool is_repeated) {
     }
     resource.secure = tls_ != nullptr;
     resource.is_playing = is_playing_ && resource.kind == ViewerRequest::Kind::kPlaylist;
+    if (refuse_new_viewer(resource)) return;
     if (should_deflect(resource)) {
       return set_response(render_error(
           503, {"overloaded", "the node is saturated; join again, or repeat the request"}));
@@ -207,6 +208,13 @@ ResponsePointer Connection::find_steering_response(const Resource& resource) {
   return render_response(
       request, delivery::create_steering_response(*snapshot->nodes, request, context_.random()),
       ContentKind::kSteering);
+}
+
+bool Connection::refuse_new_viewer(const Resource& resource) {
+  return (resource.kind == ViewerRequest::Kind::kJoin ||
+          (resource.kind == ViewerRequest::Kind::kPlaylist && !is_playing_)) &&
+         context_.join_gate.refuse_request(resource, id_, context_.shared->refuses_new_viewers,
+                                           context_.now);
 }
 
 bool Connection::should_deflect(const Resource& resource) {
@@ -354,9 +362,10 @@ void Connection::release_response() {
 std::string_view Connection::select_body_part() {
   if (!is_paced_ || unsent_body_.empty()) return unsent_body_;
   if (granted_size_ == 0) {
-    context_.scheduler.add_waiter(
-        id_, {response_->body->data(), remaining_urgent_count_ > 0, response_->body->size()},
-        context_.now);
+    context_.scheduler.add_waiter(id_,
+                                  {response_->body->data(), remaining_urgent_count_ > 0,
+                                   response_->body->size(), response_->priority_rank},
+                                  context_.now);
   }
   return unsent_body_.substr(0, granted_size_);
 }

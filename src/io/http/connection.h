@@ -15,11 +15,13 @@
 #include "http/client_socket.h"
 #include "http/egress_scheduler.h"
 #include "http/heap_trimmer.h"
+#include "http/join_gate.h"
 #include "http/request_coalescer.h"
 #include "http/socket_backlog.h"
 #include "http/tls_session.h"
 #include "http/viewer_access.h"
 #include "http/viewer_server.h"
+#include "http/wait_counter.h"
 #include "system/system.h"
 
 namespace vmesh::http {
@@ -31,6 +33,9 @@ struct WorkerCounters {
   std::atomic<std::uint64_t> connection_count = 0;
   std::atomic<std::uint64_t> core_requests_total = 0;
   std::atomic<std::uint64_t> start_total = 0;
+  std::atomic<std::uint64_t> closed_handshake_total = 0;
+  WaitCounter response_waits;
+  WaitCounter handshake_waits;
   std::atomic<Duration> queue_delay{};
   std::atomic<Duration> playing_time_total{};
   std::atomic<Duration> active_time_total{};
@@ -48,7 +53,10 @@ struct SharedServerState {
   std::atomic<std::size_t> connection_count = 0;
   std::atomic<std::uint64_t> cache_generation = 0;
   std::atomic<double> cores_per_thread = 1;
+  std::atomic<Duration> handshake_interval{};  // Of each worker.
+  std::atomic<double> join_share = 0.8;
   std::atomic<bool> deflects_viewers = false;
+  std::atomic<bool> refuses_new_viewers = false;
   std::atomic<bool> is_short_of_cpu = false;
   HeapTrimmer heap_trimmer;
   BodyFileStore body_files;
@@ -61,6 +69,7 @@ struct ConnectionContext {
   std::shared_ptr<SharedServerState> shared;
   RequestCoalescer coalescer;
   EgressScheduler scheduler{shared->pacer};
+  JoinGate join_gate;
   SocketBacklog backlog;
   WorkerCounters counters;
   MonotonicTime now;
@@ -92,6 +101,7 @@ class Connection {
   [[nodiscard]] bool is_overdue() const { return context_.now >= deadline_; }
   // True once the client has requested a segment.
   [[nodiscard]] bool is_playing() const { return is_playing_; }
+  [[nodiscard]] bool has_input_ended() const { return socket_.has_input_ended(); }
   [[nodiscard]] bool needs_tick() const { return is_overdue() || released_body_; }
   // True if advance may perform a key exchange, which costs as much as 30 requests.
   [[nodiscard]] bool needs_key_exchange() const;
@@ -157,6 +167,8 @@ class Connection {
   void request_resource(std::string_view target, bool is_repeated);
   // Returns null unless `resource` is a steering request that needs no core request.
   [[nodiscard]] ResponsePointer find_steering_response(const Resource& resource);
+  // Returns true if the JoinGate answers the request.
+  [[nodiscard]] bool refuse_new_viewer(const Resource& resource);
   [[nodiscard]] bool should_deflect(const Resource& resource);
   void reject_input(int status, const Error& error);
   void finish_response();

@@ -1,6 +1,7 @@
 #include "http/egress_scheduler.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace vmesh::http {
 namespace {
@@ -9,12 +10,14 @@ namespace {
 constexpr std::size_t kWriteOverheadSize = 132;
 // While small segments are preferred, one turn in this many keeps a flow with few viewers prompt.
 constexpr std::uint64_t kRoundRobinInterval = 4;
+// One turn in this many goes to the rank of the oldest waiter.
+constexpr std::uint64_t kLowerRankInterval = 8;
 
 }  // namespace
 
 void EgressScheduler::add_waiter(WaiterId waiter_id, FlowKey flow_key, MonotonicTime now) {
   if (positions_.contains(waiter_id)) return;
-  FlowQueue& queue = get_queue(flow_key.is_urgent);
+  FlowQueue& queue = get_queue(flow_key);
   const auto [entry, is_new_flow] = queue.flows_by_body.try_emplace(flow_key.body);
   if (is_new_flow) {
     entry->second = queue.flows.insert(queue.flows.end(), {flow_key});
@@ -35,7 +38,7 @@ void EgressScheduler::remove_waiter(WaiterId waiter_id) {
   grants_.erase(positions.in_grants);
   positions.flow->waiter_ids.erase(positions.in_flow);
   if (!positions.flow->waiter_ids.empty()) return;
-  FlowQueue& queue = get_queue(positions.flow->key.is_urgent);
+  FlowQueue& queue = get_queue(positions.flow->key);
   queue.flows_by_body.erase(positions.flow->key.body);
   queue.flows_by_size.erase({positions.flow->key.body_size, positions.flow->key.body});
   queue.flows.erase(positions.flow);
@@ -54,12 +57,15 @@ std::optional<EgressScheduler::Grant> EgressScheduler::take_grant(MonotonicTime 
   if (pause >= 2 * kProgressInterval) {
     return create_grant(grants_.front().id, std::min(quantum_size, kBusyProgressSize), now);
   }
-  if (!get_queue(!was_turn_urgent_).flows.empty()) was_turn_urgent_ = !was_turn_urgent_;
+  RankQueues& rank = select_rank();
+  if (!rank.get_queue(!was_turn_urgent_).flows.empty()) was_turn_urgent_ = !was_turn_urgent_;
   if (!was_turn_urgent_) {
-    was_turn_overdue_ = !was_turn_overdue_ && get_queue_delay(now) >= kOverdueDelay;
+    was_turn_overdue_ =
+        !was_turn_overdue_ && get_queue_delay(now) >= kOverdueDelay &&
+        &ranks_.at(positions_.at(arrivals_.front().id).flow->key.priority_rank) >= &rank;
     if (was_turn_overdue_) return create_grant(arrivals_.front().id, quantum_size, now);
   }
-  FlowQueue& queue = get_queue(was_turn_urgent_);
+  FlowQueue& queue = rank.get_queue(was_turn_urgent_);
   if (prefers_small_segments_ && ++queue.turn_count % kRoundRobinInterval != 0) {
     return create_grant(queue.flows_by_size.begin()->second->waiter_ids.front(), quantum_size, now);
   }
@@ -80,6 +86,13 @@ MonotonicTime EgressScheduler::get_next_grant_time() const {
 
 Duration EgressScheduler::get_queue_delay(MonotonicTime now) const {
   return arrivals_.empty() ? Duration::zero() : now - arrivals_.front().time;
+}
+
+EgressScheduler::RankQueues& EgressScheduler::select_rank() {
+  if (++turn_count_ % kLowerRankInterval == 0) {
+    return ranks_.at(positions_.at(arrivals_.front().id).flow->key.priority_rank);
+  }
+  return *std::find_if_not(ranks_.rbegin(), ranks_.rend(), std::mem_fn(&RankQueues::is_empty));
 }
 
 bool EgressScheduler::acquire_credit(MonotonicTime now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <list>
@@ -7,6 +8,7 @@
 #include <optional>
 #include <unordered_map>
 
+#include "core/channel_settings.h"
 #include "core/time.h"
 #include "http/request_coalescer.h"
 #include "http/uplink_pacer.h"
@@ -21,13 +23,14 @@ namespace vmesh::http {
 // is behind, and so has less buffer. Urgent flows get every second turn. Once the oldest waiter has
 // waited kOverdueDelay, it gets half of the other turns, so that many small flows cannot starve a
 // large one. Every waiter also gets a few bytes per kProgressInterval, so that its player does not
-// time out.
+// time out. Within those rules, the highest priority that waits gets seven of eight turns.
 class EgressScheduler {
  public:
   struct FlowKey {
     const void* body = nullptr;
     bool is_urgent = false;  // The viewer probably has nothing to play.
     std::size_t body_size = 0;
+    int priority_rank = 0;  // Below kPriorityCount.
   };
   struct Grant {
     WaiterId waiter_id = 0;
@@ -82,17 +85,27 @@ class EgressScheduler {
     std::list<TimedWaiter>::iterator in_grants;
   };
 
-  [[nodiscard]] FlowQueue& get_queue(bool is_urgent) {
-    return is_urgent ? urgent_queue_ : normal_queue_;
+  struct RankQueues {
+    FlowQueue urgent;
+    FlowQueue normal;
+
+    [[nodiscard]] FlowQueue& get_queue(bool is_urgent) { return is_urgent ? urgent : normal; }
+    [[nodiscard]] bool is_empty() const { return urgent.flows.empty() && normal.flows.empty(); }
+  };
+
+  [[nodiscard]] FlowQueue& get_queue(const FlowKey& key) {
+    return ranks_.at(key.priority_rank).get_queue(key.is_urgent);
   }
+  // Requires a waiter.
+  [[nodiscard]] RankQueues& select_rank();
   [[nodiscard]] bool acquire_credit(MonotonicTime now);
   [[nodiscard]] Grant create_grant(WaiterId waiter_id, std::size_t size, MonotonicTime now);
 
   UplinkPacer& pacer_;
   std::int64_t credit_size_ = 0;  // Reserved and unsent bytes. Negative after a larger write.
   MonotonicTime credit_time_ = kDistantPast;  // When the reservation starts.
-  FlowQueue urgent_queue_;
-  FlowQueue normal_queue_;
+  std::array<RankQueues, kPriorityCount> ranks_;
+  std::uint64_t turn_count_ = 0;
   bool prefers_small_segments_ = false;
   bool was_turn_urgent_ = false;
   bool was_turn_overdue_ = false;    // Of the last turn that was not urgent.

@@ -152,6 +152,7 @@ ResponsePointer render_response(const ViewerRequest& request, const ViewerRespon
   rendered->gzip_body = response.gzip_body;
   if (response.gzip_body) rendered->fields += "Vary: Accept-Encoding\r\n";
   rendered->accepts_ranges = kind == ContentKind::kSegment || kind == ContentKind::kMp4;
+  rendered->priority_rank = response.priority_rank;
   if (!response.etag.empty()) {
     rendered->etag = '"' + response.etag + '"';
     rendered->fields += "ETag: " + rendered->etag + "\r\n";

@@ -38,6 +38,7 @@ struct SharedResponse {
   std::shared_ptr<const delivery::AccessPolicy> policy;  // See ViewerResponse.
   bool has_channel_urls = false;  // They need the viewer's session. See ViewerAccess.
   bool ends_connection = false;
+  int priority_rank = 0;
 };
 using ResponsePointer = std::shared_ptr<const SharedResponse>;
 

@@ -106,6 +106,10 @@ void ViewerServer::set_limits(const ViewerLimits& limits) {
   shared_->cores_per_thread = limits.cores / static_cast<double>(workers_.size());
   shared_->is_short_of_cpu = limits.is_short_of_cpu;
   shared_->deflects_viewers = limits.deflects_viewers;
+  shared_->refuses_new_viewers = limits.refuses_new_viewers;
+  shared_->handshake_interval =
+      from_seconds(static_cast<double>(workers_.size()) / limits.handshakes_per_second);
+  shared_->join_share = limits.join_share;
 }
 
 void ViewerServer::reload_certificate() {
@@ -130,6 +134,9 @@ ViewerStatistics ViewerServer::get_statistics() const {
     statistics.active_time_total += counters.active_time_total.load() / std::ssize(workers_);
     statistics.busy_time_total += counters.busy_time_total.load() / std::ssize(workers_);
     statistics.cpu_time_total += worker->read_cpu_time();
+    counters.response_waits.add_to(statistics.response_waits);
+    counters.handshake_waits.add_to(statistics.handshake_waits);
+    statistics.closed_handshake_total += counters.closed_handshake_total;
     statistics.start_total += counters.start_total;
     statistics.core_requests_total += counters.core_requests_total;
     for (int status = 0; status < std::ssize(counters.responses_total); ++status) {

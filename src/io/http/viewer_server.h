@@ -10,6 +10,7 @@
 
 #include "core/time.h"
 #include "http/tls_context.h"
+#include "runtime/queue_meter.h"
 #include "runtime/viewer.h"
 
 namespace vmesh::delivery {
@@ -32,11 +33,13 @@ struct ViewerServerOptions {
   // segment while their socket is full, and request it again.
   std::size_t max_held_body_size = std::size_t{128} << 20;
   Duration handshake_timeout = 10s;  // From the accept to the end of the TLS handshake.
-  Duration idle_timeout = 60s;       // Between requests.
-  Duration request_timeout = 10s;    // From the first to the last byte of a request.
-  Duration write_timeout = 30s;      // Without a write, plus the time to read the last ones.
-  Duration response_timeout = 10s;   // Without a ViewerResponse; viewers then get 503.
-  NodeId node_id;                    // Viewers whose playlist URL names it are never deflected.
+  // A connection whose ClientHello has waited this long is closed without a handshake.
+  Duration max_handshake_wait = 1s;
+  Duration idle_timeout = 60s;      // Between requests.
+  Duration request_timeout = 10s;   // From the first to the last byte of a request.
+  Duration write_timeout = 30s;     // Without a write, plus the time to read the last ones.
+  Duration response_timeout = 10s;  // Without a ViewerResponse; viewers then get 503.
+  NodeId node_id;                   // Viewers whose playlist URL names it are never deflected.
 };
 
 struct ViewerStatistics {
@@ -47,14 +50,17 @@ struct ViewerStatistics {
   Duration cpu_time_total{};
   std::uint64_t start_total = 0;  // Connections that have requested a segment.
   // Elapsed times, as means over the threads.
-  Duration playing_time_total{};                 // Of the work for those connections.
-  Duration busy_time_total{};                    // Of that work, or with segments left waiting.
-  Duration active_time_total{};                  // Of all work.
+  Duration playing_time_total{};  // Of the work for those connections.
+  Duration busy_time_total{};     // Of that work, or with segments left waiting.
+  Duration active_time_total{};   // Of all work.
+  WaitTotals response_waits;  // For the threads: of the core's responses, and of playing viewers.
+  WaitTotals handshake_waits;
+  std::uint64_t closed_handshake_total = 0;      // After max_handshake_wait.
   std::uint64_t core_requests_total = 0;         // Calls of the RequestHandler.
   std::map<int, std::uint64_t> responses_total;  // By status code; omits counts of 0.
 };
 
-// What the overload controller asks of the server.
+// What the overload manager asks of the server.
 struct ViewerLimits {
   double egress_bps = 0;  // Replaces ViewerServerOptions::uplink_bps. Above 0.
   double cores = 0;       // The threads share them equally. Above 0.
@@ -63,6 +69,10 @@ struct ViewerLimits {
   // The first media playlist request of a connection that has not joined gets 503, so that its
   // player tries another node. A retry on that connection, or a request through a proxy, is served.
   bool deflects_viewers = false;
+  // While a channel's joins are refused, so are its admitted viewers that do not play here yet.
+  bool refuses_new_viewers = false;
+  double join_share = 1;  // Of a busy thread, for the connections that do not play yet.
+  double handshakes_per_second = 1e6;  // The threads share them equally. Above 0.
 };
 
 struct SharedServerState;

@@ -29,11 +29,14 @@ constexpr std::size_t kMinAcceptCount = 8;
 constexpr Duration kRequestTimeSlice = 2ms;
 constexpr Duration kSegmentTimeSlice = 4ms;
 constexpr Duration kHandshakeTimeSlice = 4ms;
+constexpr Duration kHandshakeBurstDuration = 100ms;  // Of the handshakes that their limit allows.
 // Above either limit of the backlog the newest handshake runs first. In order of arrival, an
 // overloaded worker would serve each client just as it times out and reconnects, and so would serve
 // none.
 constexpr std::size_t kMaxOrderedHandshakeCount = 256;
-constexpr Duration kMaxOrderedHandshakeDelay = 1s;
+constexpr Duration kMaxOrderedDelay = 500ms;  // Also of the requests of new connections.
+// After this wait, a client that has closed its side has given up.
+constexpr Duration kMaxAbandonedDelay = 1s;
 
 Duration get_tick_interval(const ViewerServerOptions& options) {
   const Duration shortest_timeout =
@@ -93,6 +96,7 @@ void Worker::post_response(ViewerResponse response) {
   std::unique_lock lock(mutex_);
   responses_.push_back(std::move(response));
   const bool is_first = responses_.size() == 1;
+  if (is_first) post_time_ = MonotonicClock::now();
   lock.unlock();
   if (is_first) wake_thread();
 }
@@ -138,18 +142,19 @@ void Worker::run_loop() {
     }
     context_.coalescer.expire_waiters(context_.now);
     distribute_responses();
-    if (join_budget_.may_run_joins()) run_joins();
-    if (!join_budget_.are_joins_behind() || !has_join_work()) {
-      run_requests(playing_queue_);
+    close_late_handshakes();
+    if (time_divider_.may_run_joins()) run_joins();
+    if (!time_divider_.are_joins_behind() || !has_join_work()) {
+      run_requests(playing_queue_, /*takes_newest=*/false);
       send_batched_responses();
       has_grants = run_granted_connections();
     }
     send_batched_responses();
     send_requests();
-    join_budget_.record_iteration({.active_time = context_.now - wake_time,
-                                   .playing_time = playing_time_,
-                                   .queue_delay = context_.scheduler.get_queue_delay(context_.now),
-                                   .has_playing_work = has_grants || !playing_queue_.empty()});
+    time_divider_.record_iteration({.active_time = context_.now - wake_time,
+                                    .playing_time = playing_time_,
+                                    .join_share = context_.shared->join_share,
+                                    .has_playing_work = has_grants || !playing_queue_.empty()});
     publish_load(wake_time);
   }
 }
@@ -159,7 +164,11 @@ int Worker::get_wait_timeout_ms() const {
   if (!needs_ticks()) return -1;
   const MonotonicTime wake_time = std::min(
       {next_tick_time_, context_.scheduler.get_next_grant_time(),
-       context_.coalescer.get_next_deadline(), context_.backlog.get_next_measurement_time()});
+       context_.coalescer.get_next_deadline(), context_.backlog.get_next_measurement_time(),
+       context_.join_gate.get_next_send_time(),
+       handshake_queue_.empty()
+           ? MonotonicTime::max()
+           : std::min(next_handshake_time_, context_.now + kHandshakeBurstDuration)});
   const Duration remaining = std::max(wake_time - MonotonicClock::now(), Duration::zero());
   return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(remaining).count());
 }
@@ -171,8 +180,11 @@ bool Worker::needs_ticks() const {
 }
 
 bool Worker::has_join_work() const {
-  return !join_queue_.empty() || !handshake_queue_.empty() ||
-         has_listener(Listener::State::kReadable);
+  return !join_queue_.empty() || may_run_handshake() || has_listener(Listener::State::kReadable);
+}
+
+bool Worker::may_run_handshake() const {
+  return !handshake_queue_.empty() && next_handshake_time_ <= context_.now;
 }
 
 bool Worker::has_listener(Listener::State state) const {
@@ -187,9 +199,12 @@ bool Worker::receive_responses() {
   const std::vector<ViewerResponse> responses = std::exchange(responses_, {});
   if (context_.steering_snapshot != steering_snapshot_)
     context_.steering_snapshot = steering_snapshot_;
+  const MonotonicTime post_time = post_time_;
   lock.unlock();
   update_time();
+  if (!responses.empty()) context_.counters.response_waits.add_wait(context_.now - post_time);
   for (const ViewerResponse& response : responses) {
+    context_.join_gate.record_response(response, context_.now);
     context_.coalescer.handle_response(response, context_.now);
   }
   return true;
@@ -215,6 +230,7 @@ void Worker::handle_event(const epoll_event& event) {
 void Worker::handle_tick() {
   next_tick_time_ = context_.now + get_tick_interval(context_.options);
   context_.coalescer.handle_tick(context_.now);
+  context_.join_gate.remove_expired(context_.now);
   has_body_files_ = context_.shared->body_files.remove_idle_bodies(context_.now);
   for (Listener& listener : listeners_) {
     if (listener.state == Listener::State::kFailed) listener.state = Listener::State::kReadable;
@@ -263,13 +279,18 @@ void Worker::add_connection(FileDescriptor descriptor, bool secure) {
 
 void Worker::distribute_responses() {
   for (const RequestCoalescer::Delivery& delivery : context_.coalescer.take_deliveries()) {
-    for (const WaiterId waiter : delivery.waiters) {
-      Slot* slot = find_slot(waiter);
-      if (slot == nullptr) continue;
-      slot->connection.set_response(delivery.response);
-      schedule_slot(static_cast<SlotKey>(waiter));
-    }
+    for (const WaiterId waiter : delivery.waiters) set_response(waiter, delivery.response);
   }
+  while (const auto refusal = context_.join_gate.take_due_refusal(context_.now)) {
+    set_response(refusal->waiter_id, refusal->response);
+  }
+}
+
+void Worker::set_response(WaiterId id, const ResponsePointer& response) {
+  Slot* slot = find_slot(id);
+  if (slot == nullptr) return;
+  slot->connection.set_response(response);
+  schedule_slot(static_cast<SlotKey>(id));
 }
 
 Worker::Slot* Worker::find_slot(WaiterId id) {
@@ -282,46 +303,79 @@ void Worker::schedule_slot(SlotKey key) {
   const WaiterId id = slot.connection.get_id();
   if (slot.connection.needs_key_exchange()) {
     if (std::exchange(slot.is_in_handshake_queue, true)) return;
-    slot.hello_time = context_.now;
+    slot.queue_time = context_.now;
     handshake_queue_.push_back(id);
   } else if (!std::exchange(slot.is_in_request_queue, true)) {
+    if (!slot.is_in_handshake_queue) slot.queue_time = context_.now;
     (slot.connection.is_playing() ? playing_queue_ : join_queue_).push_back(id);
   }
 }
 
 // Accepts slow down while requests wait, since those complete the joins that have had a handshake.
+// But the kernel's queue serves the oldest first, so a long wait there would make every join late.
 void Worker::run_joins() {
-  run_requests(join_queue_);
+  const bool is_late = is_backlogged(join_queue_);
+  run_requests(join_queue_, is_late);
   const std::size_t accept_count =
-      join_queue_.size() < kMaxAcceptCount ? kMaxAcceptCount : kMinAcceptCount;
+      join_queue_.size() < kMaxAcceptCount || is_late ? kMaxAcceptCount : kMinAcceptCount;
   for (Listener& listener : listeners_) accept_connections(listener, accept_count);
   run_handshakes();
 }
 
+bool Worker::is_backlogged(std::deque<WaiterId>& queue) {
+  for (; !queue.empty(); queue.pop_front()) {
+    const Slot* slot = find_slot(queue.front());
+    if (slot == nullptr) continue;
+    if (context_.now - slot->queue_time < kMaxOrderedDelay) return false;
+    if (!slot->connection.has_input_ended()) return true;
+    if (context_.now - slot->queue_time < kMaxAbandonedDelay) return true;
+    remove_connection(static_cast<SlotKey>(queue.front()));
+  }
+  return false;
+}
+
 void Worker::run_handshakes() {
   const MonotonicTime end_time = context_.now + kHandshakeTimeSlice;
-  while (!handshake_queue_.empty() && context_.now < end_time) {
+  while (may_run_handshake() && context_.now < end_time) {
     const Slot* oldest = find_slot(handshake_queue_.front());
     const bool takes_oldest =
         oldest == nullptr || (handshake_queue_.size() <= kMaxOrderedHandshakeCount &&
-                              context_.now - oldest->hello_time < kMaxOrderedHandshakeDelay);
+                              context_.now - oldest->queue_time < kMaxOrderedDelay);
     const WaiterId id = takes_oldest ? handshake_queue_.front() : handshake_queue_.back();
     takes_oldest ? handshake_queue_.pop_front() : handshake_queue_.pop_back();
     if (Slot* slot = find_slot(id)) {
       slot->is_in_handshake_queue = false;
+      next_handshake_time_ =
+          std::max(next_handshake_time_, context_.now - kHandshakeBurstDuration) +
+          context_.shared->handshake_interval.load();
+      context_.counters.handshake_waits.add_wait(context_.now - slot->queue_time);
       run_connection(static_cast<SlotKey>(id));
     }
   }
 }
 
-void Worker::run_requests(std::deque<WaiterId>& queue) {
+// No answer could reach these clients in time, and a refusal would cost the whole handshake.
+void Worker::close_late_handshakes() {
+  for (; !handshake_queue_.empty(); handshake_queue_.pop_front()) {
+    const Slot* slot = find_slot(handshake_queue_.front());
+    if (slot == nullptr) continue;
+    if (context_.now - slot->queue_time < context_.options.max_handshake_wait) return;
+    ++context_.counters.closed_handshake_total;
+    remove_connection(static_cast<SlotKey>(handshake_queue_.front()));
+  }
+}
+
+void Worker::run_requests(std::deque<WaiterId>& queue, bool takes_newest) {
   const MonotonicTime end_time = context_.now + kRequestTimeSlice;
   for (std::size_t count = queue.size(); count > 0 && context_.now < end_time; --count) {
-    const WaiterId id = queue.front();
-    queue.pop_front();
+    const WaiterId id = takes_newest ? queue.back() : queue.front();
+    takes_newest ? queue.pop_back() : queue.pop_front();
     Slot* slot = find_slot(id);
     if (slot == nullptr) continue;
     slot->is_in_request_queue = false;
+    if (slot->connection.is_playing()) {
+      context_.counters.response_waits.add_wait(context_.now - slot->queue_time);
+    }
     const auto key = static_cast<SlotKey>(id);
     // Its ClientHello may have arrived since it was queued.
     slot->connection.needs_key_exchange() ? schedule_slot(key) : run_connection(key);
@@ -349,14 +403,17 @@ void Worker::run_connection(SlotKey key) {
   const MonotonicTime start_time = std::exchange(context_.now, MonotonicClock::now());
   if (connection.is_playing()) playing_time_ += context_.now - start_time;
   if (progress == Connection::Progress::kRunnable) schedule_slot(key);
-  if (progress == Connection::Progress::kFinished) {
-    --context_.shared->connection_count;
-    --context_.counters.connection_count;
-    context_.scheduler.remove_waiter(connection.get_id());
-    context_.backlog.remove_socket(connection.get_descriptor());
-    slots_.remove_value(key);
-  }
+  if (progress == Connection::Progress::kFinished) remove_connection(key);
   if (context_.send_batch.is_full()) send_batched_responses();
+}
+
+void Worker::remove_connection(SlotKey key) {
+  const Connection& connection = slots_.find_value(key)->connection;
+  --context_.shared->connection_count;
+  --context_.counters.connection_count;
+  context_.scheduler.remove_waiter(connection.get_id());
+  context_.backlog.remove_socket(connection.get_descriptor());
+  slots_.remove_value(key);
 }
 
 void Worker::send_batched_responses() {
@@ -388,6 +445,7 @@ void Worker::publish_load(MonotonicTime wake_time) {
 void Worker::send_requests() {
   for (ViewerRequest& request : context_.coalescer.take_requests()) {
     ++context_.counters.core_requests_total;
+    context_.join_gate.record_request(request, context_.now);
     request_handler_(std::move(request));
   }
 }

@@ -14,8 +14,8 @@
 
 #include "http/connection.h"
 #include "http/cpu_pacer.h"
-#include "http/join_budget.h"
 #include "http/slot_map.h"
+#include "http/time_divider.h"
 #include "system/system.h"
 
 namespace vmesh::http {
@@ -36,7 +36,7 @@ inline constexpr std::size_t kMaxRefusedCount = 256;
 //
 // Requests, TLS handshakes and segment bodies each have a queue and a time slice per iteration, so
 // a backlog of one kind neither starves another nor delays it by more than a few milliseconds.
-// A JoinBudget divides the time between connections that play and the others.
+// A TimeDivider divides the time between connections that play and the others.
 class Worker {
  public:
   // Starts the thread, frozen. Throws Error("listen_failed").
@@ -60,7 +60,7 @@ class Worker {
     Connection connection;
     bool is_in_request_queue = false;
     bool is_in_handshake_queue = false;
-    MonotonicTime hello_time;  // When it entered that queue.
+    MonotonicTime queue_time;  // When it last entered one of them.
   };
   using SlotKey = SlotMap<Slot>::Key;
 
@@ -68,6 +68,7 @@ class Worker {
   [[nodiscard]] int get_wait_timeout_ms() const;
   [[nodiscard]] bool needs_ticks() const;
   [[nodiscard]] bool has_join_work() const;
+  [[nodiscard]] bool may_run_handshake() const;
   [[nodiscard]] bool has_listener(Listener::State state) const;
   // Blocks while the server is frozen. Returns false when the worker stops.
   [[nodiscard]] bool receive_responses();
@@ -77,15 +78,20 @@ class Worker {
   void accept_connections(Listener& listener, std::size_t max_count);
   void add_connection(FileDescriptor descriptor, bool secure);
   void distribute_responses();
+  void set_response(WaiterId id, const ResponsePointer& response);
   // Returns null if the connection has been closed.
   [[nodiscard]] Slot* find_slot(WaiterId id);
   void schedule_slot(SlotKey key);
   void run_joins();
+  // True if the oldest request has waited long. First closes the oldest whose clients have left.
+  [[nodiscard]] bool is_backlogged(std::deque<WaiterId>& queue);
   void run_handshakes();
-  void run_requests(std::deque<WaiterId>& queue);
+  void close_late_handshakes();
+  void run_requests(std::deque<WaiterId>& queue, bool takes_newest);
   // Returns true if its time slice ended before the grants did.
   [[nodiscard]] bool run_granted_connections();
   void run_connection(SlotKey key);
+  void remove_connection(SlotKey key);
   void send_batched_responses();
   void send_requests();
   void publish_load(MonotonicTime wake_time);
@@ -106,7 +112,8 @@ class Worker {
   std::deque<WaiterId> playing_queue_;  // Requests of connections that play.
   std::deque<WaiterId> join_queue_;     // Those of other connections.
   std::deque<WaiterId> handshake_queue_;
-  JoinBudget join_budget_;
+  TimeDivider time_divider_;
+  MonotonicTime next_handshake_time_ = kDistantPast;
   std::uint32_t accept_count_ = 0;  // Distinguishes successive connections in one slot.
   bool has_body_files_ = false;     // As of the last tick.
   MonotonicTime next_tick_time_ = kDistantPast;
@@ -114,9 +121,10 @@ class Worker {
   std::optional<MonotonicTime> backlog_time_;  // When the last iteration left segments waiting.
   std::time_t date_time_ = 0;
 
-  std::mutex mutex_;  // Guards the four members after state_changed_.
+  std::mutex mutex_;  // Guards the members after state_changed_.
   std::condition_variable state_changed_;
   std::vector<ViewerResponse> responses_;
+  MonotonicTime post_time_;  // Of the first of them.
   delivery::SteeringSnapshotPointer steering_snapshot_;
   bool frozen_ = true;
   bool stopping_ = false;

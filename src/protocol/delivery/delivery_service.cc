@@ -94,7 +94,9 @@ void DeliveryService::handle_message(const NodeId& source, pb::Message message) 
   const pb::DeliveryMessage& body = message.delivery();
   if ((is_demand(body) || body.has_admit_request()) && !admit_request(source, *config, body))
     return;
+  overload_.record_source_withdrawal(source, config->id(), body);
   dispatch_message(source, *config, std::move(message));
+  if (overload_.take_withdrawal()) responder_.handle_channel_change(log_id.channel_id);
   streams_.run_updates();
 }
 
@@ -112,7 +114,7 @@ void DeliveryService::handle_channel_change(ChannelId channel_id) {
 }
 
 void DeliveryService::handle_resource_sample(const ResourceSample& sample) {
-  overload_.handle_resource_sample(sample);
+  overload_.handle_resource_sample(sample, streams_.count_subscribed_renditions());
   if (overload_.take_withdrawal()) responder_.review_held_requests();
   sender_.handle_resource_sample(sample);
 }
@@ -129,6 +131,18 @@ void DeliveryService::handle_tick() {
     access_.remove_expired();
   }
   streams_.run_updates();
+}
+
+void DeliveryService::mark_withdrawals(std::vector<Effect>& effects) const {
+  for (Effect& effect : effects) {
+    auto* send = std::get_if<SendMessage>(&effect);
+    if (send == nullptr || !send->message.has_delivery()) continue;
+    const pb::ChannelConfig* config =
+        context_.get_directory().find_channel(send->message.channel_id());
+    if (config == nullptr) continue;
+    send->message.mutable_delivery()->set_withdrawn_count(
+        static_cast<std::uint32_t>(overload_.get_unrelayed_count(*config)));
+  }
 }
 
 void DeliveryService::fill_report(pb::NodeReport& report) const { overload_.fill_report(report); }
@@ -148,6 +162,7 @@ void DeliveryService::dispatch_request(const ViewerRequest& request,
     return;
   }
   if (request.kind == ViewerRequest::Kind::kJoin) {
+    overload_.record_refusals(request.request_count - 1, request.secure);
     join_router_.handle_join(request, config);
     return;
   }
@@ -161,7 +176,23 @@ void DeliveryService::dispatch_request(const ViewerRequest& request,
 void DeliveryService::serve_media(const ViewerRequest& request, const pb::ChannelConfig& config,
                                   MonotonicTime arrival_time) {
   const pb::ChannelConfig* archive = find_archive(context_.get_directory(), config, request);
+  if (archive == nullptr && !admit_stream(request, config)) {
+    context_.emit(create_error_response(
+        request, kStatusUnavailable, "overloaded",
+        "the node has no capacity for another stream; use a lower rendition or another node"));
+    return;
+  }
   responder_.handle_request(request, archive != nullptr ? *archive : config, arrival_time);
+}
+
+bool DeliveryService::admit_stream(const ViewerRequest& request, const pb::ChannelConfig& config) {
+  const LogNumber number = parse_rendition_name(config, request.rendition).number;
+  const Stream* stream = streams_.find_stream({config.id(), number});
+  if (stream != nullptr && stream->needs_segments()) return true;
+  return (streams_.is_carried(config.id()) || overload_.admit_channel(config)) &&
+         (request.kind != ViewerRequest::Kind::kPlaylist ||
+          is_withdrawn(config, number, overload_.get_withdrawn_count(config)) ||
+          overload_.admit_rendition(config, number));
 }
 
 void DeliveryService::handle_resolution(const ViewerRequest& request, Resolution resolution,
@@ -200,6 +231,13 @@ bool DeliveryService::admit_request(const NodeId& source, const pb::ChannelConfi
   if (is_demand(request) && !request.to_origin() &&
       streams_.could_form_cycle(source, config, request.sender_tier())) {
     send_message(context_, source, log_id, create_busy_reply(request, kCycleRetryDelay));
+    return false;
+  }
+  overload_.register_ladder(config);
+  // Its own children have no other way to the channel.
+  if (request.to_substitute() && is_demand(request) && !streams_.is_carried(config.id()) &&
+      !overload_.admit_channel(config)) {
+    send_message(context_, source, log_id, create_busy_reply(request, kFullRetryDelay));
     return false;
   }
   bool is_guest = request.to_substitute();

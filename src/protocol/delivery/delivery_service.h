@@ -40,6 +40,8 @@ class DeliveryService {
   // Call after the due timers, and about every second. Streams and subscriptions expire only then.
   void handle_tick();
 
+  // Sets DeliveryMessage.withdrawn_count in each message to a peer.
+  void mark_withdrawals(std::vector<Effect>& effects) const;
   // Sets egress_bps and viewer_connection_count.
   void fill_report(pb::NodeReport& report) const;
   // Returns the estimated viewers that this node's replica of `log_id` supplies.
@@ -62,6 +64,8 @@ class DeliveryService {
                         MonotonicTime arrival_time);
   void serve_media(const ViewerRequest& request, const pb::ChannelConfig& config,
                    MonotonicTime arrival_time);
+  // Returns false if `request` would open a stream that the node has no capacity for.
+  [[nodiscard]] bool admit_stream(const ViewerRequest& request, const pb::ChannelConfig& config);
   void handle_resolution(const ViewerRequest& request, Resolution resolution,
                          MonotonicTime arrival_time);
   void dispatch_message(const NodeId& source, const pb::ChannelConfig& config, pb::Message message);

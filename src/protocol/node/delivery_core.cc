@@ -96,6 +96,7 @@ class DeliveryCore::Services {
       handle_message(context_.get_node_id(), std::move(message));
     });
     delivery_.filter_responses(effects);
+    delivery_.mark_withdrawals(effects);
     if (std::ranges::any_of(effects, is_channel_message)) port_monitor_.record_send();
     if (status_throttle_.try_acquire(context_.get_time(), kStatusInterval)) {
       DeliveryStatus status{.client_time = client_time_,

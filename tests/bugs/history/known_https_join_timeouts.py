@@ -1,6 +1,9 @@
 #!/usr/bin/python3
 """An HTTPS join must be served or refused within 2 s, also past the node's CPU (B8, P10).
 
+Past its budget of handshakes, the node may close a connection before the handshake, in the same
+time. It must count each, and still answer a tenth of the joins.
+
 One node runs on one core for 10 ms of every 100 ms, as under a CPU quota. It gets 150 joins a
 second for 10 s. The control sends the same joins to a node without that limit.
 """
@@ -8,10 +11,12 @@ second for 10 s. The control sends the same joins to a node without that limit.
 import asyncio
 import contextlib
 import os
+import re
 import signal
 import ssl
 import threading
 import time
+from collections import Counter
 from pathlib import Path
 
 import harness
@@ -32,22 +37,31 @@ def throttle_process(pid, stop_event):
 
 
 async def join_channel(host, context, delay_s):
-    """Return whether a response began within 2 s."""
+    """Return "answered" or "closed" if that happened within 2 s, and otherwise "failed"."""
     await asyncio.sleep(delay_s)
     with contextlib.suppress(OSError):
         async with asyncio.timeout(2):
-            reader, writer = await asyncio.open_connection(host, 8443, ssl=context)
+            try:
+                reader, writer = await asyncio.open_connection(host, 8443, ssl=context)
+            except ConnectionResetError:
+                return "closed"
             try:
                 writer.write(b"GET /live/match/index.m3u8 HTTP/1.0\r\n\r\n")
-                return (await reader.readline()).startswith(b"HTTP/")
+                if (await reader.readline()).startswith(b"HTTP/"):
+                    return "answered"
             finally:
                 writer.transport.abort()
-    return False
+    return "failed"
 
 
 async def send_joins(host, context):
     delays_s = [index / JOINS_PER_SECOND for index in range(JOINS_PER_SECOND * DURATION_S)]
     return await asyncio.gather(*(join_channel(host, context, delay_s) for delay_s in delays_s))
+
+
+def read_closed_count(cluster, node):
+    text = cluster.request_admin(node, "GET", "/metrics")[1].decode()
+    return int(float(re.search(r'shed_total{action="handshake"} (\S+)', text)[1]))
 
 
 def check_promise(build_directory, is_control):
@@ -66,10 +80,14 @@ def check_promise(build_directory, is_control):
         finally:
             stop_event.set()
             thread.join()
+        counts = Counter(results)
+        closed_count = read_closed_count(cluster, node)
         return (
-            all(results),
-            "a response to every join within 2 s",
-            f"none for {results.count(False)} of {len(results)}",
+            not counts["failed"]
+            and counts["closed"] == closed_count
+            and counts["answered"] >= len(results) // (1 if is_control else 10),
+            "a response to every join, or a counted close before its handshake, within 2 s",
+            f"{dict(counts)}, and the node counted {closed_count}",
         )
 
 

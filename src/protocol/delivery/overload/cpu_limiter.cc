@@ -5,7 +5,7 @@
 namespace vmesh::delivery {
 namespace {
 
-constexpr Duration kMaxProcessingDelay = 150ms;  // Longer than the default period of a quota.
+constexpr Duration kMaxLogDelay = 75ms;      // A quota's default period causes at most 50 ms.
 constexpr double kDrainingDelayRatio = 0.8;  // A delay that falls faster needs no further decrease.
 constexpr double kDecreaseFactor = 0.9;
 constexpr double kIncreaseStep = 0.01;  // Each increase is larger than the last by this share.
@@ -13,17 +13,16 @@ constexpr double kMinLimitCores = 0.02;
 
 }  // namespace
 
-void CpuLimiter::add_sample(MonotonicTime now, const ResourceSample& sample,
-                            Duration processing_delay) {
+void CpuLimiter::add_sample(MonotonicTime now, const ResourceSample& sample, Duration log_delay) {
   const auto compute_share = [&](Duration ResourceSample::*total) {
     return to_seconds(sample.*total - previous_sample_.*total) / to_seconds(now - previous_time_);
   };
   const double viewer_cores = compute_share(&ResourceSample::viewer_cpu_time_total);
-  // Viewers that use less than the protocol thread are not why it waits.
+  // Viewers that use less than the delivery core are not why the log core waits.
   const double min_cores =
       std::max(compute_share(&ResourceSample::protocol_cpu_time_total), kMinLimitCores);
-  if (processing_delay > kMaxProcessingDelay && viewer_cores > min_cores) {
-    if (processing_delay > kDrainingDelayRatio * previous_delay_) {
+  if (log_delay > kMaxLogDelay && viewer_cores > min_cores) {
+    if (log_delay > kDrainingDelayRatio * previous_delay_) {
       limit_cores_ = kDecreaseFactor * std::min(limit_cores_, viewer_cores);
     }
     increase_count_ = 0;
@@ -32,7 +31,7 @@ void CpuLimiter::add_sample(MonotonicTime now, const ResourceSample& sample,
         std::min(limit_cores_ * (1 + kIncreaseStep * ++increase_count_), kUnlimitedCores);
   }
   previous_time_ = now;
-  previous_delay_ = processing_delay;
+  previous_delay_ = log_delay;
   previous_sample_ = sample;
 }
 

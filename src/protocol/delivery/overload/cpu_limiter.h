@@ -4,15 +4,15 @@
 
 namespace vmesh::delivery {
 
-// Finds the CPU time that the viewer threads may use without starving the protocol thread. Thread
+// Finds the CPU time that the viewer threads may use without starving the log core. Thread
 // priorities cannot do that under a CPU quota, which stops all threads once any have used it up.
 // See journal/overload-controller.md.
 class CpuLimiter {
  public:
   static constexpr double kUnlimitedCores = 1024;
 
-  // `processing_delay` is how long messages have recently waited for the protocol thread.
-  void add_sample(MonotonicTime now, const ResourceSample& sample, Duration processing_delay);
+  // `log_delay` is the standing delay of the log core's messages.
+  void add_sample(MonotonicTime now, const ResourceSample& sample, Duration log_delay);
   [[nodiscard]] double get_limit_cores() const { return limit_cores_; }
 
  private:

@@ -1,10 +1,10 @@
 #include "delivery/overload/overload_manager.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
-#include <utility>
 
 #include "core/channel.h"
 #include "delivery/serving/playlist.h"
@@ -25,6 +25,27 @@ constexpr double kMaxFullUtilization = 0.85;
 constexpr double kSheddableUtilization = 1.25;
 // A viewer's requests take as much CPU as sending this bitrate does.
 constexpr double kRequestOverheadBps = 1.5e6;
+// Each rank of priority above normal adds this to the limits of joins, and each below takes it off.
+constexpr double kRankMargin = 0.02;
+// Lower ranks are worth shedding first if at most this share of the load would remain.
+constexpr double kMaxRelievedShare = 0.98;
+
+// Joins are refused from a pressure of the queues in this range, and the earlier actions begin
+// below it by the margin.
+constexpr double kMinFullQueuePressure = 0.6;
+constexpr double kMaxFullQueuePressure = 0.8;
+constexpr double kBusyQueueMargin = 0.04;
+// New channels are refused too.
+constexpr double kSaturatedQueuePressure = 0.92;
+// With less of each, a queue has another cause than this node's viewers and relaying.
+constexpr std::uint64_t kMinConnectionCount = 24;
+constexpr std::size_t kMinStreamCount = 128;
+constexpr double kMinReceivedBps = 40e6;
+// These bound the growth that new viewers or streams predict, so that an idle node refuses none.
+constexpr double kPriorCount = 16;
+constexpr double kMaxGrowth = 0.5;
+constexpr Duration kMeasurementDelay = 2500ms;  // Until a new viewer or stream shows in a queue.
+constexpr Duration kReservationLifetime = 10s;
 
 // A new viewer first fills its buffer, at a multiple of its bitrate. With a larger forecast than
 // the maximum, first segments would take over 2 s.
@@ -36,22 +57,29 @@ constexpr Duration kSettleDuration = 2 * kTargetDuration;
 // A viewer steps down by one rendition per slow segment.
 constexpr Duration kStepDownDuration = 3 * kTargetDuration;
 constexpr Duration kRefusalLifetime = 1s;
-constexpr Duration kRestoreBackoff = 60s;
-constexpr Duration kPrematureRestoreInterval = 15s;
-constexpr double kFallenLoadRatio = 0.8;
+// Lower ranks wait this long after a refusal, since the refused viewers retry.
+constexpr Duration kRankRefusalLifetime = 4s;
+constexpr double kPeakFallPerSecond = 0.03;
+constexpr double kUtilizationNoise = 0.05;
+// After this long with a full queue, the viewers that play come before other admitted ones.
+constexpr Duration kMaxSaturationDuration = 1s;
+constexpr Duration kReportInterval = 1s;
 
-struct RetryCost {
-  double cpu_s = 0;
-  double bits = 0;
-  Duration max_backlog{};  // Enough for five times the viewers that the node can serve.
-};
-constexpr RetryCost kPlainRetryCost{100e-6, 8e3, 20s};
-constexpr RetryCost kSecureRetryCost{600e-6, 32e3, 120s};
-constexpr double kRetryCpuShare = 0.1;
-constexpr double kRetryUplinkShare = 0.05;
+// A join that gets no answer has no Retry-After and returns at once, whereas a viewer whose segment
+// is slow steps down. So joins have most of a busy viewer thread, until playing viewers are late.
+constexpr double kJoinShare = 0.8;
+constexpr double kLateJoinShare = 0.5;
+constexpr double kLateHandshakeShare = 0.25;
+constexpr double kMinHandshakeShare = 0.25;  // Of the CPU time. With less, they are not limited.
 constexpr double kRequestsPerAdmission = 3;
 constexpr int kRetrySpreadS = 3;
 constexpr double kRewindShare = 0.03;
+
+int get_rank(const pb::ChannelConfig& config) { return get_priority_rank(config.priority()); }
+
+double get_margin(int rank) {
+  return kRankMargin * (rank - get_priority_rank(pb::PRIORITY_NORMAL));
+}
 
 // Viewers of a withdrawn rendition take the highest that remains.
 double estimate_bitrate_bps(const pb::AdmitRequest& request, std::size_t withdrawn_count) {
@@ -65,62 +93,80 @@ double estimate_bitrate_bps(const pb::AdmitRequest& request, std::size_t withdra
 
 }  // namespace
 
-void OverloadManager::handle_resource_sample(const ResourceSample& sample) {
+OverloadManager::OverloadManager(Context& context) : context_(context), triggers_(context) {
+  update_limits();
+}
+
+void OverloadManager::handle_resource_sample(const ResourceSample& sample,
+                                             std::size_t stream_count) {
   const MonotonicTime now = context_.get_time();
-  viewer_connection_count_ = sample.viewer_connection_count;
-  monitor_.handle_resource_sample(sample);
+  triggers_.handle_resource_sample(sample);
+  cpu_limiter_.add_sample(now, sample, triggers_.get_log_delay());
   forecast_.advance_time(now);
   forecast_.record_starts(sample.viewer_start_total);
-  // Refused joins get free capacity before a rendition returns.
-  if (is_refusing_joins() || monitor_.is_saturated() || predict_utilization() >= kBusyUtilization) {
-    busy_time_ = now;
-  }
-  if (now - change_time_ < kSettleDuration) return;
-  if (needs_withdrawal()) {
-    withdraw_rendition();
-  } else if (busy_time_ < now) {
-    restore_renditions();
-  }
+  demand_.advance_time(now);
+  const Duration interval = now - std::exchange(sample_time_, now);
+  const double decay = std::exp(-to_seconds(interval) / to_seconds(kMeasurementDelay));
+  new_viewer_count_ *= decay;
+  new_stream_count_ *= decay;
+  viewer_connection_count_ = sample.viewer_connection_count;
+  stream_count_ = stream_count;
+  std::erase_if(reserved_channels_,
+                [&](const auto& entry) { return now - entry.second >= kReservationLifetime; });
+  source_withdrawals_.remove_expired(now);
+  update_limits();
+  update_peaks(interval);
+  handshake_limiter_.add_sample(triggers_.get_handshake_rate(), are_handshakes_excessive());
+  update_withdrawals();
+  report_level();
 }
 
 void OverloadManager::register_ladder(const pb::ChannelConfig& config) {
-  const auto withdrawable_count =
-      static_cast<std::size_t>(std::max(config.renditions_size() - 1, 0));
-  max_withdrawn_count_ = std::max(max_withdrawn_count_, withdrawable_count);
+  ladder_.register_channel(context_.get_time(), get_rank(config),
+                           static_cast<std::size_t>(config.renditions_size()));
 }
 
 void OverloadManager::record_segment_requests(const pb::ChannelConfig& config, LogNumber number,
                                               std::uint32_t request_count) {
-  bitrates_.add_requests(context_.get_time(), request_count,
-                         static_cast<double>(get_rendition(config, number).bitrate_bps()),
-                         static_cast<double>(config.renditions().rbegin()->bitrate_bps()));
+  demand_.add_requests(get_rank(config), request_count,
+                       static_cast<double>(get_rendition(config, number).bitrate_bps()),
+                       static_cast<double>(config.renditions().rbegin()->bitrate_bps()));
 }
 
 pb::AdmitReply OverloadManager::admit_viewer(const pb::ChannelConfig& config,
-                                             const pb::AdmitRequest& request, bool /*is_carried*/) {
-  register_ladder(config);
+                                             const pb::AdmitRequest& request, bool is_carried) {
+  const MonotonicTime now = context_.get_time();
+  const int rank = get_rank(config);
   pb::AdmitReply reply;
   reply.set_token(request.token());
   if (context_.is_draining()) return reply;
-  forecast_.advance_time(context_.get_time());
-  if (!has_capacity(request.bound())) {
-    if (request.bound() == pb::AdmitRequest::BOUND_CAPACITY) refusal_time_ = context_.get_time();
+  register_ladder(config);
+  forecast_.advance_time(now);
+  if (!has_capacity(request.bound(), rank,
+                    is_carried || reserved_channels_.contains(config.id()))) {
+    if (request.bound() == pb::AdmitRequest::BOUND_CAPACITY) refusal_times_.at(rank) = now;
     reply.set_spare_utilization(get_spare_utilization());
     return reply;
   }
+  const std::size_t withdrawn_count = get_withdrawn_count(config);
   reply.set_admitted(true);
-  reply.set_withdrawn_count(static_cast<std::uint32_t>(withdrawn_count_));
-  reply.set_refuses_rewind(is_refusing_rewind());
-  reply.set_withholds_parts(is_withholding_parts());
+  reply.set_withdrawn_count(static_cast<std::uint32_t>(withdrawn_count));
+  reply.set_refuses_rewind(is_refusing_rewind(config));
+  reply.set_withholds_parts(is_withholding_parts() && !is_spared(rank));
+  if (reply.withholds_parts() && config.low_latency()) count_action(Action::kParts);
+  if (!is_carried && reserved_channels_.insert_or_assign(config.id(), now).second) {
+    ++new_stream_count_;
+  }
   // With every candidate busy, as many admitted viewers leave this node as arrive.
   if (request.bound() != pb::AdmitRequest::BOUND_NONE) {
-    forecast_.add_join(estimate_bitrate_bps(request, withdrawn_count_));
+    forecast_.add_join(estimate_bitrate_bps(request, withdrawn_count));
+    ++new_viewer_count_;
   }
   return reply;
 }
 
 bool OverloadManager::admit_remote_request() {
-  return has_capacity(pb::AdmitRequest::BOUND_SPILL) ||
+  return has_capacity(pb::AdmitRequest::BOUND_SPILL, kPriorityCount - 1) ||
          remote_requests_.try_remove_tokens(1, context_.get_time());
 }
 
@@ -128,157 +174,337 @@ void OverloadManager::record_remote_admission() {
   remote_requests_.add_tokens(kRequestsPerAdmission);
 }
 
-int OverloadManager::schedule_retry_s(bool is_secure) {
-  const MonotonicTime now = context_.get_time();
-  const RetryCost& cost = is_secure ? kSecureRetryCost : kPlainRetryCost;
-  const double interval_s =
-      std::max(cost.cpu_s / (kRetryCpuShare * monitor_.get_capacity_cores()),
-               cost.bits / (kRetryUplinkShare * monitor_.get_egress_limit_bps()));
-  next_retry_time_ =
-      std::min(std::max(next_retry_time_, now) + from_seconds(interval_s), now + cost.max_backlog);
-  return static_cast<int>((next_retry_time_ - now) / 1s) + 1 +
-         static_cast<int>(context_.generate_token() % kRetrySpreadS);
+// A refusal sends the requester to another node, so it pays only at a node that cannot keep up.
+bool OverloadManager::admit_channel(const pb::ChannelConfig& config) {
+  if (get_queue_pressure() < kSaturatedQueuePressure + get_margin(get_rank(config)) ||
+      reserved_channels_.contains(config.id())) {
+    return true;
+  }
+  stream_refusal_time_ = context_.get_time();
+  count_action(Action::kStream);
+  return false;
 }
 
-bool OverloadManager::admit_rewind(const pb::ChannelConfig& /*config*/, std::uint64_t size) {
-  if (!is_refusing_rewind()) return true;
-  if (context_.get_time() < next_rewind_time_) return false;
-  const double rewind_bps = kRewindShare * monitor_.get_capacity_bps();
+bool OverloadManager::admit_rendition(const pb::ChannelConfig& config, LogNumber number) {
+  const int rank = get_rank(config);
+  if (number + 1 < get_log_count(config) && triggers_.is_relaying_bytes() && !is_spared(rank) &&
+      get_queue_pressure() >= get_busy_queue_pressure() &&
+      predict_relay_pressure() >= kMaxFullUtilization + get_margin(rank)) {
+    stream_refusal_time_ = context_.get_time();
+    count_action(Action::kStream);
+    return false;
+  }
+  ++new_stream_count_;
+  return true;
+}
+
+bool OverloadManager::admit_rewind(const pb::ChannelConfig& config, std::uint64_t size) {
+  if (!is_refusing_rewind(config)) return true;
+  if (context_.get_time() < next_rewind_time_) {
+    count_action(Action::kRewind);
+    return false;
+  }
+  const double rewind_bps = kRewindShare * triggers_.get_capacity_bps();
   next_rewind_time_ =
       context_.get_time() + from_seconds(8 * static_cast<double>(size) / rewind_bps);
   return true;
 }
 
-// Renditions return in steps of several seconds, and rewind need not wait for the last of them.
-bool OverloadManager::is_refusing_rewind() const {
-  return monitor_.is_saturated() || monitor_.get_sustained_utilization() >= kRewindUtilization ||
-         ((withdrawn_count_ > 0 || is_refusing_joins()) &&
-          monitor_.get_utilization() >= kBusyUtilization);
+bool OverloadManager::is_refusing_rewind(const pb::ChannelConfig& config) const {
+  return is_short_of_rewind_capacity() && !is_spared(get_rank(config));
 }
 
-bool OverloadManager::is_short_of_cpu() const {
-  return monitor_.is_cpu_bound() && !has_capacity(pb::AdmitRequest::BOUND_SPILL);
+void OverloadManager::record_refusals(std::uint32_t count, bool is_secure) {
+  if (count == 0) return;
+  shed_counts_.at(static_cast<std::size_t>(Action::kJoin)) += count;
+  // Threads that keep waiting have no more CPU time than they get.
+  const double cores = held_queue_pressure_ >= kPackUtilization
+                           ? std::min(triggers_.get_capacity_cores(), triggers_.get_used_cores())
+                           : triggers_.get_capacity_cores();
+  retry_schedule_.add_retries(context_.get_time(), count, is_secure, cores,
+                              triggers_.get_egress_limit_bps());
 }
 
-bool OverloadManager::is_deflecting_viewers() const {
-  return monitor_.is_saturated() && withdrawn_count_ >= max_withdrawn_count_;
+int OverloadManager::schedule_retry_s(bool is_secure) {
+  record_refusals(1, is_secure);
+  return static_cast<int>(retry_schedule_.get_delay(context_.get_time()) / 1s) + 1 +
+         static_cast<int>(context_.generate_token() % kRetrySpreadS);
 }
 
-// Parts cost CPU but no bandwidth, so on the CPU they end before the lowest full utilization.
-bool OverloadManager::is_withholding_parts() const {
-  return withdrawn_count_ > 0 || is_refusing_joins() || is_refusing_rewind() || is_short_of_cpu();
+std::size_t OverloadManager::get_withdrawn_count(const pb::ChannelConfig& config) const {
+  return std::max(ladder_.get_count(get_rank(config)), source_withdrawals_.get_count(config.id()));
 }
 
-bool OverloadManager::is_refusing_joins() const {
-  return context_.get_time() - refusal_time_ < kRefusalLifetime;
+std::size_t OverloadManager::get_unrelayed_count(const pb::ChannelConfig& config) const {
+  return withdraws_from_peers_ ? get_withdrawn_count(config)
+                               : source_withdrawals_.get_count(config.id());
 }
 
-void OverloadManager::fill_report(pb::NodeReport& report) const {
-  report.set_egress_bps(static_cast<std::uint64_t>(monitor_.get_egress_bps()));
-  report.set_viewer_connection_count(viewer_connection_count_);
-}
-
-// A withdrawal makes viewers reconnect, which costs about as much CPU as it frees. So on the CPU it
-// waits until the viewers have failed to step down by themselves. Refused joins may never fetch
-// anything, so they withdraw only on an uplink that viewers have filled.
-bool OverloadManager::needs_withdrawal() const {
-  if (monitor_.is_cpu_bound()) {
-    return monitor_.get_saturation_duration() >= kStepDownDuration &&
-           monitor_.get_sustained_playing_utilization() >= kWithdrawUtilization;
-  }
-  return monitor_.get_sustained_utilization() >= kWithdrawUtilization ||
-         (is_refusing_joins() && monitor_.get_utilization() >= compute_full_utilization());
-}
-
-void OverloadManager::withdraw_rendition() {
-  if (withdrawn_count_ >= max_withdrawn_count_) return;
-  if (restoration_.time == change_time_ &&
-      context_.get_time() - change_time_ < kPrematureRestoreInterval) {
-    failed_restoration_ = restoration_;
-  }
-  has_withdrawn_ = true;
-  set_withdrawn_count(withdrawn_count_ + 1);
-}
-
-// Only a trial shows how many viewers prefer a withdrawn rendition. Those that would fit if each
-// doubled the load return at once, and otherwise one per kSettleDuration. A restoration that has
-// failed is repeated only after a backoff, or at a lower load.
-void OverloadManager::restore_renditions() {
-  const MonotonicTime now = context_.get_time();
-  double utilization = predict_utilization();
-  std::size_t count = withdrawn_count_;
-  for (bool may_probe = now - busy_time_ >= kSettleDuration; count > 0; may_probe = false) {
-    const bool has_failed = count == failed_restoration_.withdrawn_count &&
-                            now - failed_restoration_.time < kRestoreBackoff &&
-                            utilization >= kFallenLoadRatio * failed_restoration_.utilization;
-    if (has_failed || (!may_probe && 2 * utilization >= kRewindUtilization)) break;
-    restoration_ = {now, count--, std::exchange(utilization, 2 * utilization)};
-  }
-  if (count < withdrawn_count_) set_withdrawn_count(count);
+void OverloadManager::record_source_withdrawal(const NodeId& source, ChannelId channel_id,
+                                               const pb::DeliveryMessage& message) {
+  has_withdrawn_ |=
+      source_withdrawals_.handle_message(source, channel_id, message, context_.get_time());
 }
 
 double OverloadManager::get_spare_utilization() const {
-  return std::max(1 - predict_utilization(), 0.0);
+  return std::max(1 - std::max(predict_utilization(), get_queue_pressure()), 0.0);
+}
+
+OverloadManager::Status OverloadManager::get_status() const {
+  const bool are_viewers_late =
+      triggers_.get_segment_delay() >= kTargetDuration ||
+      triggers_.get_pressure(Trigger::kViewerQueue) >= kSaturatedQueuePressure;
+  const double late_join_share = triggers_.get_pressure(Trigger::kHandshakes) >= kPackUtilization
+                                     ? kLateHandshakeShare
+                                     : kLateJoinShare;
+  return {.level = get_level(),
+          .pressures = triggers_.get_pressures(),
+          .shed_counts = shed_counts_,
+          .withdrawn_count = ladder_.get_max_count(),
+          .utilization = triggers_.get_utilization(),
+          .egress_limit_bps = triggers_.get_egress_limit_bps(),
+          .cpu_limit_cores = cpu_limiter_.get_limit_cores(),
+          .join_share = are_viewers_late ? late_join_share : kJoinShare,
+          .handshake_limit = handshake_limiter_.get_limit(),
+          .is_short_of_cpu = is_short_of_cpu(),
+          // Viewers that arrive from their other pathway would stay, since slow viewers never try
+          // a withdrawn rendition again.
+          .deflects_viewers = triggers_.is_saturated() && ladder_.is_exhausted(kPriorityCount - 1),
+          .refuses_new_viewers = context_.get_time() - unsaturated_time_ >= kMaxSaturationDuration};
+}
+
+void OverloadManager::fill_report(pb::NodeReport& report) const {
+  report.set_egress_bps(static_cast<std::uint64_t>(triggers_.get_egress_bps()));
+  report.set_viewer_connection_count(viewer_connection_count_);
+}
+
+double OverloadManager::get_queue_pressure() const {
+  const bool has_load = viewer_connection_count_ >= kMinConnectionCount ||
+                        stream_count_ >= kMinStreamCount ||
+                        triggers_.get_received_bps() >= kMinReceivedBps;
+  return has_load ? triggers_.get_queue_pressure() : 0;
 }
 
 // Uses the present capacity, which the first viewers of a surge reveal after their admission.
 double OverloadManager::get_forecast_utilization() const {
-  return forecast_.get_egress_bps() / monitor_.get_capacity_bps();
+  return forecast_.get_egress_bps() / triggers_.get_capacity_bps();
 }
 
 // Includes the viewers that have just been admitted.
 double OverloadManager::predict_utilization() const {
-  return monitor_.get_utilization() + kStartupFactor * get_forecast_utilization();
+  return triggers_.get_utilization() + kStartupFactor * get_forecast_utilization();
 }
 
 // Of the handshakes, only those of retries continue after a surge.
-double OverloadManager::predict_lowest_utilization() const {
-  if (withdrawn_count_ >= max_withdrawn_count_) return predict_utilization();
+double OverloadManager::predict_lowest_utilization(int rank) const {
+  const double dip =
+      std::max(held_utilization_ - triggers_.get_utilization() - kUtilizationNoise, 0.0);
+  if (ladder_.is_exhausted(rank)) return predict_utilization() + dip;
   const double utilization =
-      std::min(monitor_.get_utilization(), monitor_.get_playing_utilization() + kRetryCpuShare);
-  const double peer_utilization = std::min(utilization, monitor_.get_peer_utilization());
+      dip + std::min(triggers_.get_utilization(),
+                     triggers_.get_playing_utilization() + RetrySchedule::kCpuShare);
+  const double peer_utilization = std::min(utilization, triggers_.get_peer_utilization());
   return peer_utilization +
-         bitrates_.get_lowest_share(monitor_.is_cpu_bound() ? kRequestOverheadBps : 0) *
+         demand_.get_lowest_share(rank, triggers_.is_cpu_bound() ? kRequestOverheadBps : 0) *
              (utilization - peer_utilization + kStartupFactor * get_forecast_utilization());
 }
 
-void OverloadManager::set_withdrawn_count(std::size_t count) {
-  withdrawn_count_ = count;
-  change_time_ = busy_time_ = context_.get_time();
-  context_.report({.severity = Severity::kWarning,
-                   .name = "bandwidth_shedding_changed",
-                   .detail = fmt::format("utilization={:.2f}, capacity_mbps={:.0f}, withdrawn={}",
-                                         monitor_.get_utilization(),
-                                         monitor_.get_capacity_bps() / 1e6, count)});
+double OverloadManager::predict_queue_pressure(int rank) const {
+  const double growth = new_viewer_count_ / (demand_.count_viewers() + kPriorCount);
+  // A refusal costs a handshake too, so refusals would not shorten a queue that handshakes cause.
+  const double relief = triggers_.get_viewer_cpu_share() *
+                        (1 - (1 - triggers_.get_handshake_cpu_share()) *
+                                 demand_.get_lowest_share(rank, kRequestOverheadBps));
+  const double network_pressure =
+      std::min(get_queue_pressure(), triggers_.get_pressure(Trigger::kNetwork));
+  return std::max(held_queue_pressure_ * (1 - relief), network_pressure) *
+         (1 + std::min(growth, kMaxGrowth));
 }
 
-bool OverloadManager::has_capacity(pb::AdmitRequest::Bound bound) const {
-  if (bound == pb::AdmitRequest::BOUND_NONE) return true;
-  const double forecast = get_forecast_utilization();
-  if (context_.is_saturated()) return false;
-  if (monitor_.is_saturated() || forecast >= kMaxForecastUtilization) return false;
-  if (bound != pb::AdmitRequest::BOUND_CAPACITY) {
-    const double limit =
-        bound == pb::AdmitRequest::BOUND_PACK ? kPackUtilization : kBusyUtilization;
-    return withdrawn_count_ == 0 && monitor_.get_utilization() + forecast < limit;
-  }
-  return predict_utilization() < kSheddableUtilization &&
-         predict_lowest_utilization() < compute_full_utilization();
+double OverloadManager::predict_relay_pressure() const {
+  return std::min(get_queue_pressure(), triggers_.get_pressure(Trigger::kDeliveryCore)) *
+         (1 + std::min(new_stream_count_ / (static_cast<double>(stream_count_) + kPriorCount),
+                       kMaxGrowth));
 }
 
-// Admitted viewers are never refused, so the other cabinets keep capacity for those of the largest.
-double OverloadManager::compute_full_utilization() const {
+// Admitted viewers stay admitted, so the other cabinets keep capacity for those of the largest.
+void OverloadManager::update_limits() {
   std::size_t node_count = 0;
   std::size_t largest_count = 0;
   for (const auto& [cabinet, node_ids] : context_.get_directory().get_cabinets()) {
     node_count += node_ids.size();
     largest_count = std::max(largest_count, node_ids.size());
   }
-  if (largest_count == node_count) return kMaxFullUtilization;
   const double surviving_share =
-      1 - static_cast<double>(largest_count) / static_cast<double>(node_count);
-  return std::clamp(kWithdrawUtilization * surviving_share, kMinFullUtilization,
-                    kMaxFullUtilization);
+      largest_count == node_count
+          ? 1
+          : 1 - static_cast<double>(largest_count) / static_cast<double>(node_count);
+  full_utilization_ =
+      std::clamp(kWithdrawUtilization * surviving_share, kMinFullUtilization, kMaxFullUtilization);
+  full_queue_pressure_ = std::max(kMaxFullQueuePressure * surviving_share, kMinFullQueuePressure);
+}
+
+double OverloadManager::get_busy_queue_pressure() const {
+  return full_queue_pressure_ - kBusyQueueMargin;
+}
+
+bool OverloadManager::has_capacity(Bound bound, int rank, bool is_carried) const {
+  if (bound == pb::AdmitRequest::BOUND_NONE) return true;
+  const double forecast = get_forecast_utilization();
+  if (context_.is_saturated() || triggers_.is_saturated() || forecast >= kMaxForecastUtilization ||
+      get_queue_pressure() >= kSaturatedQueuePressure || is_refusing_joins(rank + 1)) {
+    return false;
+  }
+  const double margin = get_margin(rank);
+  if (!is_carried && predict_relay_pressure() >= full_queue_pressure_ + margin) return false;
+  if (bound != pb::AdmitRequest::BOUND_CAPACITY) {
+    // A queue does not end packing, since more streams would lengthen it.
+    const double limit =
+        bound == pb::AdmitRequest::BOUND_PACK ? kPackUtilization : kBusyUtilization;
+    return ladder_.get_count(rank) == 0 && triggers_.get_utilization() + forecast < limit &&
+           predict_queue_pressure(/*rank=*/-1) < get_busy_queue_pressure();
+  }
+  return predict_utilization() < kSheddableUtilization &&
+         predict_lowest_utilization(rank) < full_utilization_ + margin &&
+         predict_queue_pressure(rank) < full_queue_pressure_ + margin;
+}
+
+bool OverloadManager::are_handshakes_excessive() const {
+  return get_queue_pressure() >= full_queue_pressure_ &&
+         triggers_.get_viewer_cpu_share() * triggers_.get_handshake_cpu_share() >=
+             kMinHandshakeShare &&
+         (triggers_.get_pressure(Trigger::kLogCore) >= kBusyUtilization ||
+          get_queue_pressure() >= kMaxFullUtilization);
+}
+
+bool OverloadManager::is_short_of_cpu() const {
+  return triggers_.is_cpu_bound() &&
+         !has_capacity(pb::AdmitRequest::BOUND_SPILL, kPriorityCount - 1);
+}
+
+// Renditions return in steps of several seconds, and rewind need not wait for the last of them.
+bool OverloadManager::is_short_of_rewind_capacity() const {
+  return triggers_.is_saturated() || triggers_.get_sustained_utilization() >= kRewindUtilization ||
+         get_queue_pressure() >= get_busy_queue_pressure() ||
+         ((ladder_.get_max_count() > 0 || is_refusing_joins()) &&
+          triggers_.get_utilization() >= kBusyUtilization);
+}
+
+// Parts cost CPU but no bandwidth, so on the CPU they end before the lowest full utilization.
+bool OverloadManager::is_withholding_parts() const {
+  return ladder_.get_max_count() > 0 || is_refusing_joins() || is_short_of_rewind_capacity() ||
+         is_short_of_cpu();
+}
+
+bool OverloadManager::is_refusing_joins(int min_rank) const {
+  const Duration lifetime = min_rank == 0 ? kRefusalLifetime : kRankRefusalLifetime;
+  return std::any_of(refusal_times_.begin() + min_rank, refusal_times_.end(),
+                     [&](MonotonicTime time) { return context_.get_time() - time < lifetime; });
+}
+
+bool OverloadManager::is_spared(int rank) const {
+  if (ladder_.get_count(rank) > 0 || is_refusing_joins(rank)) return false;
+  return (triggers_.is_relaying_bytes() && !ladder_.is_exhausted(rank - 1)) ||
+         (rank > 0 && demand_.get_lowest_share(rank - 1, kRequestOverheadBps) < kMaxRelievedShare);
+}
+
+// A withdrawal makes viewers reconnect, which costs about as much CPU as it frees. So on the CPU it
+// waits until the viewers have failed to step down by themselves. Refused joins may never fetch
+// anything, so they withdraw only on an uplink that viewers have filled.
+bool OverloadManager::needs_withdrawal() const {
+  if (triggers_.is_cpu_bound()) {
+    return triggers_.get_saturation_duration() >= kStepDownDuration &&
+           triggers_.get_sustained_playing_utilization() >= kWithdrawUtilization;
+  }
+  return triggers_.get_sustained_utilization() >= kWithdrawUtilization ||
+         (is_refusing_joins() && triggers_.get_utilization() >= full_utilization_);
+}
+
+// Top renditions cost no more messages than others, so only bytes are worth a withdrawal.
+bool OverloadManager::needs_relay_withdrawal() const {
+  return triggers_.is_relaying_bytes() && get_queue_pressure() >= kSaturatedQueuePressure &&
+         triggers_.get_pressure(Trigger::kDeliveryCore) >= kSaturatedQueuePressure;
+}
+
+// With joins waiting, every dip of a measurement would otherwise admit a burst of them.
+void OverloadManager::update_peaks(Duration interval) {
+  const double fall = is_refusing_joins() ? kPeakFallPerSecond * to_seconds(interval) : 1;
+  const bool has_changed = context_.get_time() - ladder_.get_change_time() < kSettleDuration;
+  held_utilization_ =
+      std::max(triggers_.get_utilization(), has_changed ? 0 : held_utilization_ - fall);
+  held_queue_pressure_ = std::max(get_queue_pressure(), held_queue_pressure_ - fall);
+  if (get_queue_pressure() < kSaturatedQueuePressure && !context_.is_saturated()) {
+    unsaturated_time_ = context_.get_time();
+  }
+}
+
+void OverloadManager::update_withdrawals() {
+  const MonotonicTime now = context_.get_time();
+  const double pressure = std::max(predict_utilization(), get_queue_pressure());
+  // Refused joins get free capacity before a rendition returns.
+  if (is_refusing_joins() || triggers_.is_saturated() || pressure >= kBusyUtilization) {
+    busy_time_ = now;
+  }
+  // The capacity for a refused join comes from lower ranks at once, if they have any.
+  for (int rank = kPriorityCount - 1; rank > 0; --rank) {
+    if (is_refusing_joins(rank) &&
+        (triggers_.get_utilization() >= kBusyUtilization ||
+         get_queue_pressure() >= get_busy_queue_pressure()) &&
+        demand_.get_lowest_share(rank - 1, kRequestOverheadBps) < kMaxRelievedShare &&
+        ladder_.withdraw_below(now, rank)) {
+      return handle_withdrawal_change(true);
+    }
+  }
+  if (now - ladder_.get_change_time() < kSettleDuration) return;
+  if (needs_withdrawal() || needs_relay_withdrawal()) {
+    withdraws_from_peers_ |= needs_relay_withdrawal();
+    if (ladder_.withdraw_next(now)) handle_withdrawal_change(true);
+  } else if (busy_time_ < now) {
+    WithdrawalLadder::Shares shares{};
+    for (int rank = 0; rank < kPriorityCount; ++rank) {
+      shares.at(rank) = withdraws_from_peers_ ? 1 : demand_.get_share(rank);
+    }
+    if (ladder_.restore_renditions(now, pressure, shares, now - busy_time_ >= kSettleDuration)) {
+      handle_withdrawal_change(false);
+    }
+    withdraws_from_peers_ &= ladder_.get_max_count() > 0;
+  }
+}
+
+void OverloadManager::handle_withdrawal_change(bool is_withdrawal) {
+  busy_time_ = context_.get_time();
+  has_withdrawn_ |= is_withdrawal;
+  if (is_withdrawal) count_action(Action::kRendition);
+  context_.report(
+      {.severity = Severity::kWarning,
+       .name = "bandwidth_shedding_changed",
+       .detail = fmt::format("utilization={:.2f}, capacity_mbps={:.0f}, withdrawn={}, "
+                             "withdrawn_low={}, withdrawn_high={}",
+                             triggers_.get_utilization(), triggers_.get_capacity_bps() / 1e6,
+                             ladder_.get_count(1), ladder_.get_count(0), ladder_.get_count(2))});
+}
+
+int OverloadManager::get_level() const {
+  const std::array<bool, kActionNames.size()> is_in_force{
+      is_short_of_rewind_capacity(), is_withholding_parts(),
+      context_.get_time() -
+          stream_refusal_time_<kRefusalLifetime, is_refusing_joins(), ladder_.get_max_count()> 0};
+  return static_cast<int>(is_in_force.rend() -
+                          std::find(is_in_force.rbegin(), is_in_force.rend(), true));
+}
+
+void OverloadManager::report_level() {
+  const int level = get_level();
+  if (level == reported_level_ ||
+      !report_throttle_.try_acquire(context_.get_time(), kReportInterval)) {
+    return;
+  }
+  reported_level_ = level;
+  const auto& pressures = triggers_.get_pressures();
+  const auto highest = std::ranges::max_element(pressures);
+  context_.report({.name = "overload_level_changed",
+                   .detail = fmt::format("level={}, trigger={}, pressure={:.2f}", level,
+                                         kTriggerNames.at(highest - pressures.begin()), *highest)});
 }
 
 bool is_withdrawn(const pb::ChannelConfig& config, LogNumber number, std::size_t withdrawn_count) {

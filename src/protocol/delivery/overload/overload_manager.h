@@ -1,32 +1,64 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <map>
+#include <string_view>
+#include <utility>
 
 #include "delivery/admission/join_forecast.h"
-#include "delivery/overload/bitrate_meter.h"
-#include "delivery/overload/load_monitor.h"
+#include "delivery/overload/cpu_limiter.h"
+#include "delivery/overload/demand_meter.h"
+#include "delivery/overload/handshake_limiter.h"
+#include "delivery/overload/load_triggers.h"
+#include "delivery/overload/relay_withdrawals.h"
+#include "delivery/overload/retry_schedule.h"
+#include "delivery/overload/withdrawal_ladder.h"
 #include "delivery/relay/token_bucket.h"
 #include "runtime/context.h"
 #include "runtime/inputs.h"
 
 namespace vmesh::delivery {
 
-// Keeps a node's viewers within its measured capacity. LoadMonitor has the one trigger, a
-// utilization. As that rises, the actions are to refuse rewind, offer no parts to joins, withdraw
-// top renditions, and refuse joins. See journal/overload-controller.md.
+// In the order in which a node takes them. The level is one more than the last that is in force.
+enum class Action : std::uint8_t { kRewind, kParts, kStream, kJoin, kRendition };
+inline constexpr std::array<std::string_view, 5> kActionNames{"rewind", "parts", "stream", "join",
+                                                              "rendition"};
+
+// Decides all that a node sheds of its viewers and its relaying, from the pressures of
+// LoadTriggers. It takes an action on a channel only with all actions that relieve it on those of
+// lower priority. Performs no I/O. See journal/overload-manager.md.
 class OverloadManager {
  public:
-  explicit OverloadManager(Context& context) : context_(context), monitor_(context) {}
+  struct Status {
+    int level = 0;
+    std::array<double, kTriggerNames.size()> pressures{};
+    std::array<std::uint64_t, kActionNames.size()> shed_counts{};
+    std::size_t withdrawn_count = 0;  // Of the lowest priority that the node serves.
+    double utilization = 0;
+    // The limits of the viewer server. See http::ViewerLimits.
+    double egress_limit_bps = 0;
+    double cpu_limit_cores = 0;
+    double join_share = 0;
+    double handshake_limit = 0;
+    bool is_short_of_cpu = false;
+    bool deflects_viewers = false;
+    bool refuses_new_viewers = false;
+  };
 
-  void record_peer(const NodeId& peer) { monitor_.record_peer(peer); }
-  void handle_resource_sample(const ResourceSample& sample);
-  // Records that viewers watch `config`, so that shedding can reach its lowest rendition.
+  explicit OverloadManager(Context& context);
+
+  // `stream_count` renditions are subscribed.
+  void handle_resource_sample(const ResourceSample& sample, std::size_t stream_count = 0);
+  void set_log_delay(Duration delay) { triggers_.set_log_delay(delay); }
+  void record_peer(const NodeId& peer) { triggers_.record_peer(peer); }
+  // Records that viewers or peers request `config`, so that shedding can reach its lowest
+  // rendition.
   void register_ladder(const pb::ChannelConfig& config);
   // Records `request_count` requests for a live segment of log `number`.
   void record_segment_requests(const pb::ChannelConfig& config, LogNumber number,
                                std::uint32_t request_count);
-  void set_log_delay(Duration delay) { log_delay_ = delay; }
-  [[nodiscard]] bool is_delivery_dominant() const { return monitor_.is_delivery_dominant(); }
+
   // Call before any work for a join. Reserves capacity for the viewer if it is admitted, and unless
   // the node already carries the channel, for its stream too.
   [[nodiscard]] pb::AdmitReply admit_viewer(const pb::ChannelConfig& config,
@@ -35,72 +67,104 @@ class OverloadManager {
   // record_remote_admission refills, so a full fleet refuses joins without messages.
   [[nodiscard]] bool admit_remote_request();
   void record_remote_admission();
-  // Returns Retry-After for a refused join. Each gets the next free time in a schedule, so retries
-  // take a fixed share of the node, however many viewers wait.
-  [[nodiscard]] int schedule_retry_s(bool is_secure);
-
+  // Call before subscribing to a channel that the node does not carry.
+  [[nodiscard]] bool admit_channel(const pb::ChannelConfig& config);
+  // Call before subscribing to the segments of log `number`.
+  [[nodiscard]] bool admit_rendition(const pb::ChannelConfig& config, LogNumber number);
   // Returns whether a segment of `size` bytes that has left its playlist may be served. While
   // rewind is refused, a small share of the capacity remains for it.
   [[nodiscard]] bool admit_rewind(const pb::ChannelConfig& config, std::uint64_t size);
-  [[nodiscard]] bool is_refusing_rewind() const;
-  [[nodiscard]] bool is_refusing_rewind(const pb::ChannelConfig&) const {
-    return is_refusing_rewind();
-  }
+  [[nodiscard]] bool is_refusing_rewind(const pb::ChannelConfig& config) const;
+  // Counts `count` joins that the viewer threads have refused, and schedules their retries.
+  void record_refusals(std::uint32_t count, bool is_secure);
+  // Returns Retry-After for a refused join, and counts it.
+  [[nodiscard]] int schedule_retry_s(bool is_secure);
 
-  // True while the viewer threads are the busiest resource, and joins go to other nodes first.
-  [[nodiscard]] bool is_short_of_cpu() const;
-  // True if the node is saturated with nothing left to withdraw. Viewers that arrive from their
-  // other pathway would stay, since slow viewers never try a withdrawn rendition again.
-  [[nodiscard]] bool is_deflecting_viewers() const;
-
-  [[nodiscard]] double get_spare_utilization() const;
-  [[nodiscard]] std::size_t get_withdrawn_count() const { return withdrawn_count_; }
-  [[nodiscard]] std::size_t get_withdrawn_count(const pb::ChannelConfig&) const {
-    return withdrawn_count_;
-  }
+  // The top renditions of `config` that this node does not offer.
+  [[nodiscard]] std::size_t get_withdrawn_count(const pb::ChannelConfig& config) const;
+  // Those that its subscribers must not offer either. See DeliveryMessage.withdrawn_count.
+  [[nodiscard]] std::size_t get_unrelayed_count(const pb::ChannelConfig& config) const;
+  // Call for each message of another node.
+  void record_source_withdrawal(const NodeId& source, ChannelId channel_id,
+                                const pb::DeliveryMessage& message);
   // True if a rendition has been withdrawn since the last call.
   [[nodiscard]] bool take_withdrawal() { return std::exchange(has_withdrawn_, false); }
-  [[nodiscard]] const LoadMonitor& get_monitor() const { return monitor_; }
+
+  [[nodiscard]] double get_spare_utilization() const;
+  [[nodiscard]] bool is_delivery_dominant() const { return triggers_.is_delivery_dominant(); }
+  [[nodiscard]] Status get_status() const;
   void fill_report(pb::NodeReport& report) const;
 
  private:
-  struct Restoration {
-    MonotonicTime time = kDistantPast;
-    std::size_t withdrawn_count = 0;  // Before it, like the utilization.
-    double utilization = 0;
-  };
+  using Bound = pb::AdmitRequest::Bound;
 
-  [[nodiscard]] bool is_withholding_parts() const;
-  [[nodiscard]] bool is_refusing_joins() const;
+  // 0 unless the node has enough viewers or streams that shedding them could shorten a queue.
+  [[nodiscard]] double get_queue_pressure() const;
   [[nodiscard]] double get_forecast_utilization() const;
   [[nodiscard]] double predict_utilization() const;
-  // The same, once every viewer has stepped down to its lowest rendition.
-  [[nodiscard]] double predict_lowest_utilization() const;
+  // The same, once every viewer up to `rank` has stepped down to its lowest rendition.
+  [[nodiscard]] double predict_lowest_utilization(int rank) const;
+  // Likewise, of the queues.
+  [[nodiscard]] double predict_queue_pressure(int rank) const;
+  // Of the delivery core, with the streams that have just been opened or reserved.
+  [[nodiscard]] double predict_relay_pressure() const;
+  [[nodiscard]] double get_busy_queue_pressure() const;
+
+  [[nodiscard]] bool has_capacity(Bound bound, int rank, bool is_carried = true) const;
+  [[nodiscard]] bool are_handshakes_excessive() const;
+  [[nodiscard]] bool is_short_of_cpu() const;
+  [[nodiscard]] bool is_short_of_rewind_capacity() const;
+  [[nodiscard]] bool is_withholding_parts() const;
+  // True shortly after a refusal of `min_rank` or above.
+  [[nodiscard]] bool is_refusing_joins(int min_rank = 0) const;
+  // True while ranks below `rank` can still free capacity, or have just done so.
+  [[nodiscard]] bool is_spared(int rank) const;
   [[nodiscard]] bool needs_withdrawal() const;
-  void withdraw_rendition();
-  void restore_renditions();
-  void set_withdrawn_count(std::size_t count);
-  [[nodiscard]] bool has_capacity(pb::AdmitRequest::Bound bound) const;
-  // Returns the utilization that the admitted viewers may reach at their lowest renditions.
-  [[nodiscard]] double compute_full_utilization() const;
+  [[nodiscard]] bool needs_relay_withdrawal() const;
+  void update_limits();
+  void update_peaks(Duration interval);
+  void update_withdrawals();
+  void handle_withdrawal_change(bool is_withdrawal);
+  [[nodiscard]] int get_level() const;
+  void report_level();
+  void count_action(Action action) { ++shed_counts_.at(static_cast<std::size_t>(action)); }
 
   Context& context_;
-  LoadMonitor monitor_;
+  LoadTriggers triggers_;
   JoinForecast forecast_;
-  BitrateMeter bitrates_;
+  DemandMeter demand_;
+  WithdrawalLadder ladder_;
+  RelayWithdrawals source_withdrawals_;
+  RetrySchedule retry_schedule_;
+  CpuLimiter cpu_limiter_;
+  HandshakeLimiter handshake_limiter_;
+  TokenBucket remote_requests_{/*capacity=*/32, /*tokens_per_second=*/8};
   std::uint64_t viewer_connection_count_ = 0;
-  TokenBucket remote_requests_{32, 8};
-  Duration log_delay_{};
-  bool has_withdrawn_ = false;
-  std::size_t withdrawn_count_ = 0;
-  std::size_t max_withdrawn_count_ = 0;
-  MonotonicTime change_time_ = kDistantPast;   // Of withdrawn_count_.
-  MonotonicTime refusal_time_ = kDistantPast;  // Of the last join, at BOUND_CAPACITY.
-  MonotonicTime busy_time_ = kDistantPast;     // Of the last change, refusal or high utilization.
-  Restoration restoration_;                    // The last one.
-  Restoration failed_restoration_;             // The last that a withdrawal soon followed.
-  MonotonicTime next_retry_time_ = kDistantPast;
+  std::size_t stream_count_ = 0;
+  // What the admitted viewers may reach at their lowest renditions.
+  double full_utilization_ = 0;
+  double full_queue_pressure_ = 0;
+  // These decay until the triggers show their load.
+  double new_viewer_count_ = 0;
+  double new_stream_count_ = 0;
+  MonotonicTime sample_time_ = kDistantPast;
+  // The channels that the node did not carry when it admitted a viewer, with the time of that.
+  std::map<ChannelId, MonotonicTime> reserved_channels_;
+  // Of the last join at BOUND_CAPACITY, by rank.
+  std::array<MonotonicTime, kPriorityCount> refusal_times_{kDistantPast, kDistantPast,
+                                                           kDistantPast};
+  // The recent peaks, which fall slowly while joins are refused.
+  double held_utilization_ = 0;
+  double held_queue_pressure_ = 0;
+  MonotonicTime unsaturated_time_ = kDistantPast;  // Of the last sample without a full queue.
+  MonotonicTime stream_refusal_time_ = kDistantPast;
+  MonotonicTime busy_time_ = kDistantPast;  // Of the last change, refusal or high pressure.
   MonotonicTime next_rewind_time_ = kDistantPast;
+  bool has_withdrawn_ = false;
+  bool withdraws_from_peers_ = false;  // Relaying was the load at one of the present withdrawals.
+  int reported_level_ = 0;
+  Throttle report_throttle_;
+  std::array<std::uint64_t, kActionNames.size()> shed_counts_{};
 };
 
 // True if a node that withdraws `withdrawn_count` top renditions does not offer log `number`. Never

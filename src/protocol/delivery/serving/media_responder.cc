@@ -319,6 +319,7 @@ MediaResponder::Decision MediaResponder::decide_response(HeldRequest& held, Stre
     return response;
   }
   Decision response = decide_segment(held, stream, config, results);
+  if (response) response->priority_rank = get_priority_rank(config.priority());
   // The new name exists only once a primary has committed a record after the merge.
   if (held.is_renamed && response && response->status == kStatusNotFound) {
     return create_unavailable(held.request, "unavailable", "the rendition has not resumed");
@@ -331,6 +332,7 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
   const ViewerRequest& request = held.request;
   if (held.generation != kUnknownGeneration &&
       is_withdrawn(config, stream.get_log_id().number, overload_.get_withdrawn_count(config))) {
+    stream.cancel_segment_demand();
     return create_unavailable(request, "overloaded",
                               "the node is overloaded; use a lower rendition");
   }

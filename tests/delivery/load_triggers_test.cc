@@ -1,4 +1,4 @@
-#include "delivery/overload/load_monitor.h"
+#include "delivery/overload/load_triggers.h"
 
 #include <gtest/gtest.h>
 
@@ -14,16 +14,16 @@ constexpr Duration kSampleInterval = 250ms;
 constexpr double kCeilingBps = 1e9;
 
 // A node with two peers, whose links both have the estimate `link`.
-class LoadMonitorTest : public testing::Test {
+class LoadTriggersTest : public testing::Test {
  protected:
-  LoadMonitorTest() {
+  LoadTriggersTest() {
     context.set_link_source([this](const NodeId&) { return link; });
     for (const char* node_id : {"a", "b"}) {
       pb::NodeInfo node;
       node.set_id(node_id);
       node.set_cabinet(node_id);
       context.get_directory().update_node(node);
-      controller.record_peer(node_id);
+      manager.record_peer(node_id);
     }
   }
 
@@ -38,26 +38,24 @@ class LoadMonitorTest : public testing::Test {
       sample.viewer_bytes_total += compute_size(std::min(viewer_bps, get_limit_bps()));
       sample.peer_bytes_total += compute_size(peer_bps);
       sample.viewer_queue_delay = viewer_bps > get_limit_bps() ? 1s : 0s;
-      controller.handle_resource_sample(sample);
+      manager.handle_resource_sample(sample);
     }
   }
 
-  [[nodiscard]] double get_limit_bps() const {
-    return controller.get_monitor().get_egress_limit_bps();
-  }
+  [[nodiscard]] double get_limit_bps() const { return manager.get_status().egress_limit_bps; }
 
   Context context{create_uplink_settings(kCeilingBps), 1, MonotonicTime{}};
-  OverloadManager controller{context};
+  OverloadManager manager{context};
   LinkEstimate link{.base_round_trip = 30ms};
   ResourceSample sample;
 };
 
-TEST_F(LoadMonitorTest, LimitsEgressForAQueueThatTheLinksHaveAddedToTheirBase) {
+TEST_F(LoadTriggersTest, LimitsEgressForAQueueThatTheLinksHaveAddedToTheirBase) {
   for (int step = 0; step < 3; ++step, link.base_round_trip += 30ms) add_samples(8, 40e6);
   EXPECT_LE(get_limit_bps(), 40e6);
 }
 
-TEST_F(LoadMonitorTest, ProbesThreeOtherCabinetsOnlyWhileViewersHaveBytesInFlight) {
+TEST_F(LoadTriggersTest, ProbesThreeOtherCabinetsOnlyWhileViewersHaveBytesInFlight) {
   pb::NodeInfo node;
   node.set_id("c");
   node.set_cabinet("c");
@@ -78,25 +76,25 @@ TEST_F(LoadMonitorTest, ProbesThreeOtherCabinetsOnlyWhileViewersHaveBytesInFligh
   EXPECT_EQ(count_last_probes(12), 0);
 }
 
-TEST_F(LoadMonitorTest, RestoresEgressWithinFifteenSecondsOfALongerRoute) {
+TEST_F(LoadTriggersTest, RestoresEgressWithinFifteenSecondsOfALongerRoute) {
   add_samples(8, 40e6);
   link.base_round_trip += 100ms;
   add_samples(15s / kSampleInterval, 40e6);
   EXPECT_GE(get_limit_bps(), 40e6);
 }
 
-TEST_F(LoadMonitorTest, AdmitsNoViewerToTheShareOfTheUplinkThatPeersUse) {
+TEST_F(LoadTriggersTest, AdmitsNoViewerToTheShareOfTheUplinkThatPeersUse) {
   pb::ChannelConfig config;
   for (const int bitrate_bps : {6'000'000, 750'000})
     config.add_renditions()->set_bitrate_bps(bitrate_bps);
-  controller.register_ladder(config);
+  manager.register_ladder(config);
   pb::AdmitRequest request;
   request.set_bound(pb::AdmitRequest::BOUND_CAPACITY);
-  controller.record_segment_requests(config, kSourceLog, 1);
+  manager.record_segment_requests(config, kSourceLog, 1);
   add_samples(20, 0.88 * kCeilingBps);
-  EXPECT_TRUE(controller.admit_viewer({}, request, true).admitted());
+  EXPECT_TRUE(manager.admit_viewer(config, request, true).admitted());
   add_samples(20, 0.02 * kCeilingBps, 0.86 * kCeilingBps);
-  EXPECT_FALSE(controller.admit_viewer({}, request, true).admitted());
+  EXPECT_FALSE(manager.admit_viewer(config, request, true).admitted());
 }
 
 }  // namespace

@@ -6,12 +6,12 @@ namespace vmesh::http {
 
 // Divides a worker's time between connections that play and those that do not yet. Time slices
 // cannot do that under a CPU quota, which stops the thread within each of them. Not thread-safe.
-class JoinBudget {
+class TimeDivider {
  public:
   struct Iteration {
     Duration active_time{};
     Duration playing_time{};        // The part of active_time for connections that play.
-    Duration queue_delay{};         // Of the oldest segment.
+    double join_share = 0;          // See ViewerLimits.
     bool has_playing_work = false;  // Left for the next iteration.
   };
 

@@ -1,0 +1,53 @@
+#include "delivery/overload/demand_meter.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "delivery/serving/playlist.h"
+
+namespace vmesh::delivery {
+
+// A viewer requests one segment per time constant, and so counts as one request on average.
+void DemandMeter::advance_time(MonotonicTime now) {
+  if (now == time_) return;
+  const double decay =
+      std::exp(-to_seconds(now - std::exchange(time_, now)) / to_seconds(kTargetDuration));
+  for (Demand& demand : demands_) {
+    demand = {decay * demand.request_count, decay * demand.requested_bps,
+              decay * demand.lowest_bps};
+  }
+}
+
+void DemandMeter::add_requests(int rank, std::uint32_t request_count, double bitrate_bps,
+                               double lowest_bps) {
+  Demand& demand = demands_.at(rank);
+  demand.request_count += request_count;
+  demand.requested_bps += request_count * std::max(bitrate_bps, lowest_bps);
+  demand.lowest_bps += request_count * lowest_bps;
+}
+
+double DemandMeter::count_viewers() const {
+  double count = 0;
+  for (const Demand& demand : demands_) count += demand.request_count;
+  return count;
+}
+
+double DemandMeter::get_lowest_share(int max_rank, double overhead_bps) const {
+  double cost_bps = (count_viewers() + 1) * overhead_bps;
+  double lowest_bps = cost_bps;
+  for (int rank = 0; rank < kPriorityCount; ++rank) {
+    const Demand& demand = demands_.at(rank);
+    cost_bps += demand.requested_bps;
+    lowest_bps += rank <= max_rank ? demand.lowest_bps : demand.requested_bps;
+  }
+  return cost_bps > 0 ? lowest_bps / cost_bps : 0;
+}
+
+double DemandMeter::get_share(int rank) const {
+  double total_bps = 0;
+  for (const Demand& demand : demands_) total_bps += demand.requested_bps;
+  return total_bps > 0 ? demands_.at(rank).requested_bps / total_bps : 1;
+}
+
+}  // namespace vmesh::delivery
