@@ -38,13 +38,13 @@ One run each, on two to four cores of a machine with a load average of 100 to 14
 | `uplink` | 2,500; 600; 554 | **89** | **2.1** | 0 | 0 | 110 | **1.3** | 91 | 10 | 0 |
 | `shared_uplink` | 2,490; 639; 576 | **84** | **48** | **5** | **20** | **4,410** | **9.8** | 68 | **18** | **578** |
 | `shared_packets` | 5,700; 1,654; 1 | **0** | **87** | **96** | **107** | **43,122** | **91** | **128** | **24** | **9,670** |
-| `shared_cpu` | 18,300; 8,037; 1,723 | **11** | **73** | **95** | **8** | **1,140** | **Never** | 104 | **Over 35** | **7,668** |
+| `shared_cpu` | 21,600; 9,607; 1,191 | **6** | **79** | **96** | **22** | **3,119** | **Never** | **127** | **23** | **19,690** |
 | `viewer_cpu` | 24,400; 9,011; 3,274 | **0** | **56** | **85** | 0 | **397** | **66** | 105 | **23** | **7,187** |
 | `handshakes` | 3,800; 983; 549 | **34** | **4.0** | **84** | 0 | **564** | **5.3** | 98 | 4 | **1,326** |
 | `relay_cpu` | 174; 30; 3 | **0** | **85** | **92** | 0 | 25 | 0.15 | **133** | **19** | **1,508** |
 | `encoder_cpu` | 80; 80; 80 | 100 | 0.1 | 0 | **84** | **431** | 0.8 | **241** | **Over 35** | **4** |
 
-`shared_cpu` then had 15% fewer viewers than now, and all of them blocked. No run had a wrong byte or number.
+No run had a wrong byte or number.
 
 - **Only the bottleneck that a node is told about holds.** With its own uplink's rate, a node refuses in time. Every other resource ends in timeouts: 23,000 joins got `unavailable` and 27,000 timed out in `shared_packets`, and 100 got `overloaded`.
 - **A loss turns a stable overload into a collapse.** `viewer_cpu` served 8,500 viewers steadily for 20 s. After the loss 80 played, and it stayed so for 30 s after the cabinet had returned.
