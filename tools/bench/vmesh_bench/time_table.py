@@ -182,6 +182,7 @@ def describe_timeline(
     for rendition in timeline.renditions:
         for segment in timeline.list_timed_segments(rendition):
             delays_s[segment.due_s // step_s * step_s].append(segment.get_delay())
+    node_count = sum(history.scenario["topology"]["cabinets"])
     move_counts = Counter(move.time_s // step_s * step_s for move in timeline.moves)
     failure_counts: Counter[float] = Counter()
     for item in history["failure"]:
@@ -201,8 +202,10 @@ def describe_timeline(
         events: Counter[str] = Counter()
         for item in history["event_counts"]:
             events.update(item["counts"] if item["time_s"] == start_s else {})
+        metrics = average_metrics([i for i in history["metrics"] if start_s < i["time_s"] <= end_s])
         yield {
             "start_s": start_s,
+            "overload_level": metrics.get("vmesh_overload_level", 0) / node_count,
             "viewer_count": totals["viewer_count"] / (end_s - start_s),
             "playing_count": totals["played_s"] / (end_s - start_s),
             "bitrate_pct": totals["fetched_bitrate_pct"] / max(1, totals["fetch_count"]),
@@ -234,7 +237,15 @@ def describe_time(timeline: Timeline, splitter: StageSplitter) -> Json:
     startups = merge_histograms_ms(item["histogram_us"] for item in startup_records)
     warnings = history.group_records("warning", "event")
     cores = usage.describe_peak(peak)
+    overload_metrics = {}
     if overload := history.scenario["overload"]:
+        overload_metrics = average_metrics(
+            [
+                item
+                for item in history["metrics"]
+                if overload["peak_s"] < item["time_s"] <= overload["fall_s"]
+            ]
+        )
         cores |= usage.describe_peak((overload["peak_s"], overload["fall_s"]), " in the overload")
     return {
         "peak_s": list(peak),
@@ -253,6 +264,7 @@ def describe_time(timeline: Timeline, splitter: StageSplitter) -> Json:
         "metrics": average_metrics(
             [item for item in history["metrics"] if peak[0] < item["time_s"] < peak[1]]
         ),
+        "overload_metrics": overload_metrics,
         "tail": describe_tail(timeline, splitter, usage),
         "timeline": list(describe_timeline(timeline, usage, seconds)),
         "warnings": {name: f"{v[0]['node']}: {v[0]['detail']}" for name, v in warnings.items()},

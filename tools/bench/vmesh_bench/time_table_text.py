@@ -99,6 +99,7 @@ def format_timeline(rows: list[Json]) -> str:
     header = ["From, s", "Viewers", "Playing", "Bitrate, %", "Requests/s", "Failed", "Stalled, %"]
     header += ["Delay p50", "p99"]
     header += ["Moves", "Packets/s", "UDP drops/s", "Median host, % busy", "Busiest"]
+    header += ["Mean overload level"]
     first_keys = ["start_s", "viewer_count", "playing_count", "bitrate_pct", "requests_per_s"]
     first_keys += ["failure_count", "stalled_pct"]
     last_keys = (
@@ -107,6 +108,7 @@ def format_timeline(rows: list[Json]) -> str:
         "udp_drops_per_s",
         "median_busy_pct",
         "max_busy_pct",
+        "overload_level",
     )
     return format_table(
         header,
@@ -118,6 +120,17 @@ def format_timeline(rows: list[Json]) -> str:
     )
 
 
+def format_metrics(peak: Json, overload: Json) -> str:
+    columns = {"Value": peak} | ({"In the overload": overload} if overload else {})
+    return format_table(
+        ["All nodes at the peak; counters per second", *columns],
+        (
+            [f"`{name}`", *(column.get(name) for column in columns.values())]
+            for name in sorted(peak | overload)
+        ),
+    )
+
+
 def format_time_table(report: Json, scenario: Json) -> str:
     table = report["time_table"]
     slowest, overall = table["tail"]["slowest 1%"], table["tail"]["all"]
@@ -125,10 +138,7 @@ def format_time_table(report: Json, scenario: Json) -> str:
         f"The peak lasts from {table['peak_s'][0]:g} to {table['peak_s'][1]:g} s.\n",
         format_phases(report, scenario),
         *(format_cores(name, cores) for name, cores in table["cores"].items()),
-        format_table(
-            ["All nodes at the peak; counters per second", "Value"],
-            ([f"`{name}`", value] for name, value in table["metrics"].items()),
-        ),
+        format_metrics(table["metrics"], table["overload_metrics"]),
         format_table(
             ["Why the last were last, % of segments", "Slowest 1%", "All"],
             ([cause, slowest.get(cause), value] for cause, value in overall.items()),

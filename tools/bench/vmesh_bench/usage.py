@@ -40,6 +40,8 @@ METRIC_NAMES = (
     "vmesh_replicas",
     "vmesh_cpu_overloaded",
     "vmesh_paused_renditions",
+    "vmesh_overload_level",
+    "vmesh_overload_shed_total",
 )
 
 
