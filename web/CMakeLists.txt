@@ -19,7 +19,7 @@ if(NOT hls_js)
     COMMENT "Installing hls.js with npm (for an offline build, set VMESH_HLS_JS)")
 endif()
 
-file(GLOB pages CONFIGURE_DEPENDS *.css *.html *.js *.svg)
+file(GLOB pages CONFIGURE_DEPENDS *.css *.html *.js *.svg openapi.json)
 add_custom_command(
   OUTPUT embedded_assets.cc
   COMMAND ${CMAKE_COMMAND} "-DPAGES=${pages}" -DHLS_JS=${hls_js} -DOUTPUT=embedded_assets.cc

@@ -11,7 +11,16 @@ import {
   formatTime,
 } from "./dashboard-elements.js";
 
-const STATES_BY_URGENCY = ["no_primary", "stalled", "no_input", "paused", "live", "off_air"];
+const STATES_BY_URGENCY = [
+  "no_primary",
+  "stalled",
+  "no_input",
+  "paused",
+  "live",
+  "suspended",
+  "off_air",
+];
+const MAX_INPUT_LAG_S = 3; // As for the problem input_lagging.
 const RECENT_FAILOVER_MS = 30_000;
 const REPLICA_COUNT = 3;
 
@@ -29,9 +38,26 @@ function createChannelBadges(channel) {
   return [createStateBadge(channel.state), ...warning];
 }
 
+function isLagging({ input }) {
+  return input?.lag_s >= MAX_INPUT_LAG_S;
+}
+
+function createInputLabel({ input }) {
+  if (!input) return "–";
+  const text = [
+    input.width && `${input.width}×${input.height}`,
+    input.fps && `${input.fps} fps`,
+    `${(input.bitrate_bps / 1e6).toFixed(2)} Mbit/s`,
+    input.gop_s && `GOP ${input.gop_s.toFixed(1)} s`,
+  ].filter(Boolean);
+  const warning = createElement("span", "badge warning", `${input.lag_s.toFixed(0)} s late`);
+  return [`${text.join(", ")} `, ...(isLagging({ input }) ? [warning] : [])];
+}
+
 function compareChannels(a, b) {
   const difference = STATES_BY_URGENCY.indexOf(a.state) - STATES_BY_URGENCY.indexOf(b.state);
-  return difference || lacksReplica(b) - lacksReplica(a) || b.viewer_count - a.viewer_count;
+  const hasWarning = (channel) => lacksReplica(channel) || isLagging(channel);
+  return difference || hasWarning(b) - hasWarning(a) || b.viewer_count - a.viewer_count;
 }
 
 // Returns the channels that match `filter`, the most urgent and most watched first.
@@ -62,7 +88,9 @@ export function createChannelRows(channels, failovers) {
       createChannelBadges(channel),
       formatLiveEdge(Math.max(...channel.renditions.map((rendition) => rendition.next_sequence))),
       channel.viewer_count?.toLocaleString() ?? "–",
-      channel.state === "off_air"
+      channel.priority,
+      createInputLabel(channel),
+      ["off_air", "suspended"].includes(channel.state)
         ? createElement("span", "secondary", formatEnd(channel.last_end))
         : channel.renditions.map((rendition) =>
             createPrimaryLabel(rendition, moved.has(`${channel.name}/${rendition.name}`)),
@@ -130,6 +158,18 @@ export function createChannelDetails(channel) {
     createTable(
       ["Codec", "Ingest", "Replicas"],
       [[channel.codec, channel.ingest ?? offAirText, replicas.join(", ")]],
+    ),
+    createTable(
+      ["Priority", "Transcoding", "Playback", "Input", "Since"],
+      [
+        [
+          channel.priority,
+          formatCode(channel.transcoding),
+          channel.playback,
+          createInputLabel(channel),
+          channel.input ? formatTime(channel.input.started_at) : "–",
+        ],
+      ],
     ),
     createTable(
       ["Rendition", "State", "Primary", "Standbys", "Epoch", "Live edge", "Viewers"],

@@ -34,6 +34,25 @@ def test_dashboard_gives_cluster_data_only_to_requests_with_its_token(cluster, d
     )
 
 
+def test_dashboard_shows_priority_input_and_suspension(
+    browser, cluster, dashboard_url, clip_path, start_ffmpeg
+):
+    channel = create_video_channel(cluster, options=("--priority", "high"))
+    generate_clip(clip_path, 4)
+    options = ("-readrate", "0.5", "-stream_loop", "-1")
+    start_ffmpeg("rtmp", cluster.nodes[0], channel, input_options=options)
+    browser.driver.get(dashboard_url)
+    browser.wait_for_text("#channels tr", "high\t320×180, 30 fps, ")
+    browser.wait_for_text("#channels .badge", "s late")
+    browser.find_element("#channels button").click()
+    browser.wait_for_text("#detail tr", "high\talways\tpublic\t320×180, 30 fps, ")
+    browser.find_element("#close").click()
+    cluster.run_command("channel", "update", "final", "--priority", "low", "--suspended")
+    browser.wait_for_text("#channels tr", "final\tsuspended")
+    browser.wait_for_text("#channels tr", "\tlow\t")
+    assert browser.list_script_errors() == []
+
+
 def get_source_primary(cluster):
     """Unlike the other renditions, the source is neither shed nor moved for lack of CPU."""
     return cluster.show_channel("final")["renditions"]["source"]["primary"]

@@ -195,7 +195,7 @@ TEST(FleetTest, ListsChannelsAndBackupInPages) {
     EXPECT_EQ(first.at("next_cursor"), "11");
     const nlohmann::json last = get_page(kind, "limit=2&prefix=1&cursor=11").body;
     EXPECT_EQ(last.at("channels").size(), 1);
-    EXPECT_FALSE(last.contains("next_cursor"));
+    EXPECT_EQ(last.value("next_cursor", nlohmann::json()), nullptr);
     EXPECT_EQ(last.contains("nodes"), kind == Kind::kGetBackup);
     for (const char* query : {"limit=0", "limit=-1", "limit=1x", "limit", "size=1"}) {
       EXPECT_EQ(get_page(kind, query).status, 400) << query;

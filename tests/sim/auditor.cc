@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/record_merge.h"
 #include "core/channel.h"
 #include "core/digest.h"
 #include "core/merge_archive.h"
@@ -23,10 +24,8 @@ bool has_two_copies(const Map& map, const typename Map::key_type& key, const Pre
          });
 }
 
-// A recovery changes the channel's id, but repeats no sequence number.
-ChannelId get_first_id(const pb::ChannelConfig& config) {
-  return config.archives().empty() ? config.id() : config.archives(0).id();
-}
+// A recovery or a new ladder changes the channel's id, but repeats no sequence number.
+using control::get_first_id;
 
 // Returns the rendition's name in the URL of the segment `key`, which may precede a recovery.
 std::string format_name(pb::ChannelConfig config, SegmentKey key, const pb::SegmentInfo& info) {

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kSilenceTimeout = 600ms;
 constexpr Duration kReadyTimeout = 2s;
+constexpr Duration kSuspensionDelay = 5s;
 constexpr Duration kRetryDelay = 40ms;
 constexpr std::size_t kMaxFastFrameCount = 32;  // In flight, as in a full socket buffer.
 constexpr int kSessionIdBitCount = 53;
@@ -112,6 +113,8 @@ void Broadcaster::handle_message(std::uint8_t type, const std::string& body) {
   if (type == ingest::kReady) {
     environment_.trace(TraceLevel::kEvents, channel_, "READY {}", ingest::decode_frame_index(body));
     require(state_ == State::kConnecting, "P21", "session_id={} got a second READY", session_id_);
+    require(connect_time_ <= history_.get_suspension_time(channel_), "suspension",
+            "session_id={} connected after the suspension, and got READY", session_id_);
     history_.record_ready(session_id_, ingest::decode_frame_index(body));
     state_ = State::kStreaming;
     ready_attempt_ = attempt_;
@@ -121,6 +124,11 @@ void Broadcaster::handle_message(std::uint8_t type, const std::string& body) {
     environment_.trace(TraceLevel::kClients, channel_, "ACK {}", ingest::decode_frame_index(body));
     require(state_ != State::kConnecting, "P21", "session_id={} got ACK before READY", session_id_);
     history_.record_acknowledgement(session_id_, ingest::decode_frame_index(body));
+    require(get_send_time(session.acknowledged_count - 1) - kSuspensionDelay <=
+                history_.get_suspension_time(channel_),
+            "suspension",
+            "session_id={}: a frame from over 5 s after the suspension was acknowledged",
+            session_id_);
   } else if (type == ingest::kEnd) {
     environment_.trace(TraceLevel::kEvents, channel_, "END {}", session.payloads.size());
     require(state_ == State::kEnding, "P21", "session_id={} got an unrequested END", session_id_);
@@ -136,6 +144,8 @@ void Broadcaster::handle_message(std::uint8_t type, const std::string& body) {
 void Broadcaster::handle_error(const std::string& body) {
   environment_.trace(TraceLevel::kEvents, channel_, "ERROR {}", body);
   const nlohmann::json error = nlohmann::json::parse(body);
+  if (error.at("code") == "channel_suspended" && history_.may_be_suspended(channel_))
+    return back_off();
   if (error.at("code") != "session_closed") {
     require(error.at("retryable").get<bool>(), "P21", "a valid session got the error {}", body);
     return back_off();

@@ -9,6 +9,8 @@ namespace vmesh::sim {
 namespace {
 
 constexpr double kEndProbability = 0.4;
+constexpr double kUpdateProbability = 0.6;
+constexpr double kStoreRestoreProbability = 0.3;
 constexpr int kMaxAttemptCount = 10;
 constexpr Duration kAttemptTimeout = 3s;
 constexpr Duration kResponseTimeout = 20s;
@@ -54,7 +56,11 @@ void ChannelLifecycle::end_broadcasts_with_faults() {
   environment_.schedule_periodically(kReloadInterval, [this] { reload_open_playlists(); });
   const MonotonicTime end_time = environment_.get_time() + random_.draw_duration(8s, 30s);
   const Duration max_gap = random_.draw_element({700ms, 2000ms, 5000ms});
+  if (random_.draw_bool(kStoreRestoreProbability))
+    faults_.schedule_store_restore(random_.draw_duration(0s, 8s));
   while (environment_.get_time() < end_time) {
+    if (random_.draw_bool(kUpdateProbability))
+      updater_.send_random_update(faults_.draw_channel().name());
     environment_.run_for(random_.draw_duration(0s, max_gap));
     if (random_.draw_bool(kEndProbability)) {
       send_request(RequestKind::kEndBroadcast, faults_.draw_channel().name(),
@@ -64,12 +70,14 @@ void ChannelLifecycle::end_broadcasts_with_faults() {
     }
   }
   faults_.heal_all();
+  updater_.resume_channels();
 }
 
 void ChannelLifecycle::check_ended_playlists() {
   for (const std::string& channel : list_channels()) {
     execute_request(RequestKind::kEndBroadcast, channel);
   }
+  updater_.check_ladders();
   for (const auto& [key, rendition] : history_.get_renditions()) {
     if (rendition.next_listed_sequence == 0) continue;
     wait_for_response("PLAY-10", cluster_.select_random_node(), create_playlist_request(key),

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "sim/channel_updater.h"
 #include "sim/fault_injector.h"
 
 namespace vmesh::sim {
@@ -13,7 +14,7 @@ namespace vmesh::sim {
 // Draws a scenario with Profile::kChannelRecovery, one channel and the default retention.
 [[nodiscard]] Scenario draw_channel_recovery_scenario(Random& random, Topology topology);
 
-// Acts as an operator: ends broadcasts, and deletes and recovers channels.
+// Acts as an operator: ends broadcasts, and updates, deletes and recovers channels.
 class ChannelLifecycle {
  public:
   ChannelLifecycle(Cluster& cluster, History& history, FaultInjector& faults)
@@ -23,7 +24,7 @@ class ChannelLifecycle {
         history_(history),
         faults_(faults) {}
 
-  // Mixes random ends with random faults, and then heals everything.
+  // Mixes random ends and updates with random faults, and then heals everything.
   void end_broadcasts_with_faults();
   // Ends every broadcast. Each name that has listed a segment must then have an ended playlist.
   void check_ended_playlists();
@@ -53,6 +54,7 @@ class ChannelLifecycle {
   Random& random_;
   History& history_;
   FaultInjector& faults_;
+  ChannelUpdater updater_{cluster_, history_};
   ViewerClient client_{cluster_, history_};
   std::map<SegmentKey, ViewerRequest> surviving_segments_;
 };

@@ -76,6 +76,14 @@ void History::record_deletion(const std::string& channel) {
   }
 }
 
+void History::set_suspended(const std::string& channel, bool is_suspended) {
+  suspension_times_[channel] = is_suspended ? environment_.get_time() : MonotonicTime::max();
+}
+
+MonotonicTime History::get_suspension_time(const std::string& channel) const {
+  return may_be_suspended(channel) ? suspension_times_.at(channel) : MonotonicTime::max();
+}
+
 void History::record_expired_playlist(const RenditionKey& key) {
   for (const auto& [sequence, segment] : renditions_.at(key).segments)
     count_listed_frames(key, sequence);

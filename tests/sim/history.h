@@ -100,6 +100,13 @@ class History {
   void record_lost_suffix(const std::string& channel);
   // The operator is about to delete `channel`, whose responses are no longer checked.
   void record_deletion(const std::string& channel);
+  // From its confirmation, a suspension lasts until the next request that may end it.
+  void set_suspended(const std::string& channel, bool is_suspended);
+  // Returns when the current suspension of `channel` was confirmed, or MonotonicTime::max().
+  [[nodiscard]] MonotonicTime get_suspension_time(const std::string& channel) const;
+  [[nodiscard]] bool may_be_suspended(const std::string& channel) const {
+    return suspension_times_.contains(channel);
+  }
   // Faults can hide a short broadcast until its playlist expires. Its saved frames count as listed.
   void record_expired_playlist(const RenditionKey& key);
   void record_acknowledgement(std::uint64_t session_id, std::uint64_t frame_count);
@@ -131,6 +138,7 @@ class History {
   const DurabilityOracle& oracle_;
   std::map<std::uint64_t, SessionHistory> sessions_;
   std::map<RenditionKey, RenditionHistory> renditions_;
+  std::map<std::string, MonotonicTime> suspension_times_;
   std::set<std::string> deleted_channels_;
   // The sequence and the frame count of each GOP, by session and first frame index.
   std::map<std::pair<std::uint64_t, std::uint64_t>, std::pair<Sequence, std::size_t>> gops_;

@@ -395,8 +395,12 @@ class Simulation {
   [[nodiscard]] std::string find_missing_segment(NodeHost& node, const std::string& channel) const {
     for (const auto& [key, rendition] : history_.get_renditions()) {
       if (key.channel != channel || rendition.has_lost_suffix) continue;
-      const LogId log_id = auditor_.get_log_id(key);
+      LogId log_id = auditor_.get_log_id(key);
       for (const auto& [sequence, segment] : rendition.segments) {
+        for (const pb::ArchivedGeneration& archive :
+             cluster_.get_channels().at(channel).archives()) {
+          if (archive.generation() == get_generation(sequence)) log_id.channel_id = archive.id();
+        }
         // A corrupt file counts: a node finds it only when it reads the segment.
         if (segment.retention_deadline > environment_.get_time() &&
             !node.get_disk().get_image().segments.contains({log_id, sequence})) {

@@ -9,6 +9,7 @@
 #include "cli/options.h"
 #include "client/ladder.h"
 #include "control/setting_names.h"
+#include "core/error.h"
 #include "core/host.h"
 #include "dashboard/model.h"
 
@@ -26,11 +27,19 @@ struct ChannelOptions : ClusterOptions {
   std::string idempotency_key;
   std::optional<Duration> retention;
   Json settings = Json::object();  // Those that the command line names.
+  std::string etag;
+  std::string prefix;
+  std::string state;
+  std::string cursor;
+  std::optional<std::size_t> limit;
 };
 
 void print_urls(const ChannelOptions& options, const Json& credentials) {
   const std::string key = credentials.at("stream_key");
-  const cluster::Process node = options.create_client().select_serving_node();
+  const client::AdminClient admin = options.create_client();
+  // A backend's users connect to a name that its operator has set up.
+  const cluster::Process node =
+      admin.is_backend() ? cluster::Process{.host = "HOST"} : admin.select_serving_node();
   const std::string host = format_url_host(node.get_public_host());
   const auto print_rtmp_urls = [&](const char* label, const char* scheme, std::uint16_t port) {
     fmt::print(
@@ -70,6 +79,37 @@ void run_create(const ChannelOptions& options) {
   if (options.codec == "h264") return print_urls(options, result);
   fmt::print(
       "It takes the synthetic frames of `vmesh publish`. For real video, use --codec h264.\n");
+}
+
+void print_settings(const Json& channel) {
+  for (const char* key : {"priority", "transcoding", "transcode_min_viewers", "playback",
+                          "suspended", "low_latency"}) {
+    fmt::print("{} {}  ", key, format_value(channel.at(key)));
+  }
+  fmt::print("etag {}\n", format_value(channel.at("etag")));
+  if (!channel.at("pending").empty())
+    fmt::print("from the next broadcast: {}\n", format_value(channel["pending"]));
+}
+
+void print_input(const Json& input) {
+  if (input.is_null()) return;
+  fmt::print("input");
+  for (const char* key :
+       {"bitrate_bps", "fps", "width", "height", "gop_s", "lag_s", "started_at"}) {
+    if (!input.at(key).is_null()) fmt::print("  {} {}", key, format_value(input[key]));
+  }
+  fmt::print("\n");
+}
+
+void run_update(const ChannelOptions& options) {
+  Json request = options.settings;
+  if (options.ladder) request["ladder"] = client::parse_ladder(*options.ladder);
+  if (request.empty())
+    throw Error("bad_option", "no setting is given; see `vmesh channel update --help`");
+  const Json result = options.create_client().update_channel(options.name, request, options.etag);
+  if (options.prints_json) return print_json(result);
+  fmt::print("Updated channel {}.\n", options.name);
+  print_settings(result);
 }
 
 void print_owners(const Json& channel) {
@@ -144,6 +184,8 @@ void run_show(const ChannelOptions& options) {
   const Json channel = options.create_client().get_channel(options.name);
   if (options.prints_json) return print_json(channel);
   print_owners(channel);
+  print_settings(channel);
+  print_input(channel.at("input"));
   print_publishers(channel);
   for (const Json& problem : channel.at("problems")) {
     fmt::print("{} ({}): {}\n", format_value(problem.at("impact")),
@@ -156,8 +198,14 @@ void run_show(const ChannelOptions& options) {
 }
 
 // Adds what the controllers' reports say to each channel of GET /v1/channels.
-Json list_channels(const client::AdminClient& admin) {
-  Json list = admin.list_channels();
+Json list_channels(const ChannelOptions& options) {
+  const client::AdminClient admin = options.create_client();
+  std::string filter = "&prefix=" + options.prefix;
+  if (!options.state.empty()) filter += "&state=" + options.state;
+  Json list = options.limit ? admin.get_channel_page(fmt::format(
+                                  "limit={}&cursor={}{}", *options.limit, options.cursor, filter))
+                            : admin.list_channels(filter);
+  if (admin.is_backend()) return list;
   dashboard::Model model;
   model.set_channels(list);
   for (const Json& body : admin.list_primaries(admin.get_overview()))
@@ -171,17 +219,19 @@ Json list_channels(const client::AdminClient& admin) {
 }
 
 void run_list(const ChannelOptions& options) {
-  const Json result = list_channels(options.create_client());
+  const Json result = list_channels(options);
   if (options.prints_json) return print_json(result);
   std::vector<std::vector<std::string>> rows = {
       {"CHANNEL", "STATE", "VIEWERS", "REPLICAS", "LAST BROADCAST"}};
   for (const Json& channel : result.at("channels")) {
     rows.emplace_back();
     for (const char* key : {"channel", "state", "viewer_count", "replicas"})
-      rows.back().push_back(format_value(channel.at(key)));
-    rows.back().push_back(format_end(channel.at("last_end")));
+      rows.back().push_back(format_value(channel.value(key, Json())));
+    rows.back().push_back(format_end(channel.value("last_end", Json())));
   }
   print_table(rows);
+  if (const Json cursor = result.value("next_cursor", Json()); !cursor.is_null())
+    fmt::print("More follow: --cursor {}\n", format_value(cursor));
 }
 
 void run_delete(const ChannelOptions& options) {
@@ -211,7 +261,32 @@ void run_recover(const ChannelOptions& options) {
   fmt::print("Channel {} continues with new playlists and the same stream key.\n", options.name);
 }
 
+void add_boolean_option(CLI::App& command, const char* name, Json& settings, const char* key,
+                        const char* description) {
+  command
+      .add_option_function<bool>(
+          name, [&settings, key](bool value) { settings[key] = value; }, description)
+      ->expected(0, 1)
+      ->default_str("true")
+      ->type_name("true|false");
+}
+
+void add_list_options(CLI::App& command, ChannelOptions& options) {
+  add_channel_option(command, "--prefix", options.prefix)
+      ->description("Only names that start with this");
+  command.add_option("--state", options.state, "Only channels in this state")
+      ->check(CLI::IsMember({"live", "off_air", "suspended"}));
+  CLI::Option* limit = command.add_option("--limit", options.limit, "Only one page of this size")
+                           ->check(CLI::PositiveNumber);
+  add_channel_option(command, "--cursor", options.cursor)
+      ->description("The next_cursor of the previous page")
+      ->needs(limit);
+}
+
 void add_setting_options(CLI::App& command, Json& settings) {
+  add_boolean_option(command, "--suspended", settings, "suspended",
+                     "Refuse publishers and viewers");
+  add_boolean_option(command, "--record", settings, "record", "Not supported yet");
   const auto add_choice = [&](const char* key, const auto& names, const char* description) {
     command
         .add_option_function<std::string>(
@@ -232,7 +307,7 @@ void add_setting_options(CLI::App& command, Json& settings) {
 }  // namespace
 
 void add_channel_command(CLI::App& app) {
-  CLI::App& parent = *app.add_subcommand("channel", "Create, inspect or delete channels");
+  CLI::App& parent = *app.add_subcommand("channel", "Create, inspect, change or delete channels");
   parent.require_subcommand(1);
   const auto options = std::make_shared<ChannelOptions>();
   const auto add_action = [&](const char* name, const char* description, auto* run_action) {
@@ -258,7 +333,17 @@ void add_channel_command(CLI::App& app) {
                    "Make each owner of a rendition produce different valid bytes");
   add_setting_options(*create, options->settings);
   add_action("show", "Print a channel's owners and live edge; --address may name a node", run_show);
-  add_action("list", "List the channels", run_list);
+  add_list_options(*add_action("list", "List the channels", run_list), *options);
+  CLI::App* update =
+      add_action("update", "Change settings, and keep the key and the segments", run_update);
+  add_setting_options(*update, options->settings);
+  update
+      ->add_option("--ladder", options->ladder,
+                   "Renditions besides source, from the next broadcast")
+      ->type_name("NAME:BITRATE_BPS[:CPU_US_PER_FRAME],...");
+  add_boolean_option(*update, "--low-latency", options->settings, "low_latency",
+                     "Low-latency HLS, from the next broadcast");
+  update->add_option("--if-match", options->etag, "Fail unless the channel still has this etag");
   add_action("end", "End the broadcast: disconnect its publishers, and end its playlists", run_end);
   add_action("delete", "Delete a channel and its segments", run_delete);
   CLI::App* rotate = add_action(

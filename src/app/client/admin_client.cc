@@ -95,7 +95,8 @@ Json fetch_pages(std::string_view path, const std::function<Json(const std::stri
     if (page.contains(revocations_path)) {
       std::ranges::move(page[revocations_path], std::back_inserter(revocations));
     }
-    cursor = page.value("next_cursor", "");
+    const Json next_cursor = page.value("next_cursor", Json());
+    cursor = next_cursor.is_null() ? "" : next_cursor.get<std::string>();
     if (!cursor.empty()) continue;
     if (has_channels || !channels.empty()) page["channels"] = std::move(channels);
     if (!revocations.empty()) page[revocations_path] = std::move(revocations);
@@ -140,7 +141,25 @@ Json AdminClient::create_channel(const Json& request, const std::string& idempot
 }
 
 Json AdminClient::get_channel(const std::string& name) const {
-  return get_channel(name, list_node_addresses());
+  if (!is_backend()) return get_channel(name, list_node_addresses());
+  return parse_response(
+      net::send_hedged_request(controllers_, {.target = "/v1/channels/" + name,
+                                              .timeout = kStoreReadTimeout,
+                                              .server_role = security::Role::kController}));
+}
+
+Json AdminClient::update_channel(const std::string& name, const Json& request,
+                                 const std::string& etag) const {
+  // A shell removes the quotes of a pasted tag.
+  const bool needs_quotes = !etag.empty() && etag != "*" && !etag.starts_with('"');
+  return send_mutation({.method = "PATCH",
+                        .target = "/v1/channels/" + name,
+                        .body = request.dump(),
+                        .if_match = needs_quotes ? '"' + etag + '"' : etag});
+}
+
+Json AdminClient::get_channel_page(const std::string& query) const {
+  return fetch_from_controllers({.target = "/v1/channels?" + query, .timeout = kStoreReadTimeout});
 }
 
 Json AdminClient::get_channel(const std::string& name,
@@ -151,9 +170,9 @@ Json AdminClient::get_channel(const std::string& name,
       addresses, restrict_servers({.target = "/v1/channels/" + name}, security::Role::kNode)));
 }
 
-Json AdminClient::list_channels() const {
+Json AdminClient::list_channels(const std::string& filter) const {
   return fetch_pages("/v1/channels", [&](const std::string& target) {
-    return fetch_from_controllers({.target = target, .timeout = kStoreReadTimeout});
+    return fetch_from_controllers({.target = target + filter, .timeout = kStoreReadTimeout});
   });
 }
 
@@ -347,7 +366,7 @@ net::ClientResponse AdminClient::find_best_overview(int (*get_rank)(const Json& 
 net::ClientRequest AdminClient::restrict_servers(net::ClientRequest request,
                                                  security::Role role) const {
   request.server_role = role;
-  request.revoked_ids = revoked_ids_->get_ids(controllers_);
+  if (!is_backend()) request.revoked_ids = revoked_ids_->get_ids(controllers_);
   return request;
 }
 

@@ -43,7 +43,14 @@ class AdminClient {
   // Asks `nodes`, which are admin addresses.
   [[nodiscard]] Json get_channel(const std::string& name,
                                  const std::vector<net::HttpAddress>& nodes) const;
-  [[nodiscard]] Json list_channels() const;
+  // `request` is the body of PATCH /v1/channels/NAME. Returns the settings. An empty `etag` matches
+  // any.
+  [[nodiscard]] Json update_channel(const std::string& name, const Json& request,
+                                    const std::string& etag) const;
+  // `filter` has further parameters of GET /v1/channels, each after an "&".
+  [[nodiscard]] Json list_channels(const std::string& filter = {}) const;
+  // Returns the one page of GET /v1/channels?`query`.
+  [[nodiscard]] Json get_channel_page(const std::string& query) const;
   void delete_channel(const std::string& name) const;
   void end_broadcast(const std::string& name) const;
   void recover_channel(const std::string& name) const;
@@ -78,6 +85,9 @@ class AdminClient {
   [[nodiscard]] const security::Identity& get_identity() const {
     return credentials_->get_identity();
   }
+
+  // A backend may not list the cluster's processes.
+  [[nodiscard]] bool is_backend() const { return get_identity().role == security::Role::kBackend; }
 
   // Returns the body of GET /v1/cluster, from an authoritative controller if one answers.
   [[nodiscard]] Json get_overview() const;

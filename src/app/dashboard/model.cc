@@ -65,7 +65,9 @@ Json Model::Channel::describe(const std::string& name, MonotonicTime now) const 
                             {"state", state}});
   }
   return {{"name", name},
-          {"state", *worst_state},
+          {"state", is_suspended ? "suspended" : *worst_state},
+          {"priority", priority},
+          {"input", current.value("input", Json())},
           {"viewer_count", current.value("viewer_count", Json())},
           {"active_replica_count", current.empty() ? Json() : Json(active_replicas.size())},
           {"last_end", current.value("last_end", Json())},
@@ -88,8 +90,10 @@ void Model::set_channels(const Json& list) {
     const auto known = channels_.find(name);
     if (known != channels_.end() && known->second.generation == channel.generation) {
       channel = known->second;
-      continue;
     }
+    channel.priority = entry.value("priority", "normal");
+    channel.is_suspended = entry.value("suspended", false);
+    if (!channel.renditions.empty()) continue;
     for (const Json& rendition : entry.at("renditions")) {
       channel.renditions.push_back({.name = rendition.at("name")});
     }

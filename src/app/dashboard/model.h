@@ -47,6 +47,8 @@ class Model {
   };
   struct Channel {
     std::uint32_t generation = 0;
+    std::string priority;
+    bool is_suspended = false;
     std::vector<Rendition> renditions;
     // From the controller that hears the most replicas.
     Json activity;

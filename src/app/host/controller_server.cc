@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "core/overloaded.h"
@@ -10,6 +11,7 @@
 #include "host/process_routes.h"
 #include "security/secret.h"
 #include "system/system.h"
+#include "web/assets.h"
 
 namespace vmesh::control {
 namespace {
@@ -84,8 +86,16 @@ void ControllerServer::add_routes() {
         transport_.set_faults(faults);
         etcd_.set_faults(faults);
       });
+  admin_server_.add_public_route(
+      "GET", "/v1/openapi.json", [](const net::AdminRequest&, const net::AdminResponder& respond) {
+        respond(
+            {.body = std::string(
+                 std::ranges::find(web::get_assets(), "openapi.json", &web::Asset::name)->body)});
+      });
   add_control_route("POST", "/v1/channels", Kind::kCreateChannel, Access::kBackend);
   add_control_route("GET", "/v1/channels", Kind::kListChannels, Access::kBackend);
+  add_control_route("GET", "/v1/channels/*", Kind::kGetChannel, Access::kBackend);
+  add_control_route("PATCH", "/v1/channels/*", Kind::kUpdateChannel, Access::kBackend);
   add_control_route("DELETE", "/v1/channels/*", Kind::kDeleteChannel, Access::kBackend);
   add_control_route("POST", "/v1/channels/*/recover", Kind::kRecoverChannel);
   add_control_route("POST", "/v1/channels/*/end", Kind::kEndBroadcast, Access::kBackend);
@@ -125,7 +135,8 @@ void ControllerServer::add_control_route(std::string method, std::string path, K
           respond(std::move(reply));
         };
         handle_input(ControlRequest{last_request_id_, kind, request.parameter, request.body,
-                                    std::move(stream_key), read_unix_time_ms(), request.query});
+                                    std::move(stream_key), read_unix_time_ms(), request.query,
+                                    request.if_match});
       },
       access);
 }
@@ -178,10 +189,34 @@ void ControllerServer::add_metrics() {
         }
         return values;
       });
+  add_input_metrics();
   metrics.add_gauge("vmesh_etcd_alarms", "Active alarms of etcd, each of which stops all writes.",
                     [this] { return etcd_members_.list_alarms().size(); });
   metrics.add_gauge("vmesh_etcd_members_up", "Voting etcd members that answered the last poll.",
                     [this] { return etcd_members_.count_healthy_voters(); });
+}
+
+void ControllerServer::add_input_metrics() {
+  using Input = pb::InputStatus;
+  const auto add_family = [&](const char* name, const char* quantity, auto get_value,
+                              double unit = 1) {
+    process_.get_metrics().add_gauge_family(
+        fmt::format("vmesh_channel_input_{}", name),
+        fmt::format("{} of each owned channel's input.", quantity), {"channel"},
+        [this, get_value, unit] {
+          node::Metrics::Family values;
+          for (const auto& [channel, input] : core_.list_inputs())
+            values[{channel}] = static_cast<double>(std::invoke(get_value, input)) * unit;
+          return values;
+        });
+  };
+  add_family("bitrate_bps", "Bitrate", &Input::bitrate_kbps, 1000);
+  add_family("fps", "Frame rate", &Input::fps);
+  add_family("width", "Picture width", &Input::width);
+  add_family("height", "Picture height", &Input::height);
+  add_family("gop_seconds", "Keyframe interval", &Input::gop_ms, 0.001);
+  add_family("lag_seconds", "Delay behind real time", &Input::lag_ms, 0.001);
+  add_family("start_time_seconds", "Start", &Input::start_unix_time_ms, 0.001);
 }
 
 void ControllerServer::handle_input(ControllerInput input) {

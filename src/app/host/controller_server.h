@@ -30,6 +30,7 @@ class ControllerServer {
   void add_control_route(std::string method, std::string path, ControlRequest::Kind kind,
                          net::Access access = net::Access::kAdmin);
   void add_metrics();
+  void add_input_metrics();
   void handle_input(ControllerInput input);
   void execute_effect(ControllerEffect& effect);
   void report_store_result(const std::string& error);

@@ -143,7 +143,8 @@ void NodeHost::add_admin_routes(const ProcessConfig& config) {
         const RequestId request_id = next_admin_request_id_++;
         admin_responders_.emplace(request_id, std::move(respond));
         post_input(ChannelStatusRequest{request_id, request.parameter});
-      });
+      },
+      net::Access::kBackend);
 }
 
 void NodeHost::add_metrics() {
@@ -251,7 +252,9 @@ void NodeHost::execute_effect(Effect effect) {
 
 void NodeHost::send_admin_response(AdminResponse response) {
   if (const auto entry = admin_responders_.extract(response.request_id)) {
-    entry.mapped()({.status = response.status, .body = std::move(response.json)});
+    entry.mapped()({.status = response.status,
+                    .body = std::move(response.json),
+                    .etag = std::move(response.etag)});
   }
 }
 

@@ -59,7 +59,7 @@ void set_receive_timeout(bool has_publisher) {
 
 int get_reject_reason(std::string_view code) {
   if (code == "unauthorized") return SRT_REJX_UNAUTHORIZED;
-  if (code == "unencrypted") return SRT_REJX_FORBIDDEN;
+  if (code == "unencrypted" || code == "channel_suspended") return SRT_REJX_FORBIDDEN;
   if (code == "unknown_channel") return SRT_REJX_NOTFOUND;
   if (code == "codec_mismatch") return SRT_REJX_NOTSUP_MEDIA;
   if (code == "overloaded") return SRT_REJX_OVERLOAD;

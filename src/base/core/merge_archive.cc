@@ -74,7 +74,11 @@ pb::ChannelConfig create_merge_archive_config(const pb::ChannelConfig& config,
 }
 
 bool is_merge_archive(const pb::ChannelConfig& config) {
-  return config.name().find("@merge") != std::string::npos;
+  return config.name().find('@') != std::string::npos && !config.membership().replicas().empty();
+}
+
+bool is_retired_generation(const pb::ChannelConfig& config) {
+  return is_merge_archive(config) && config.name().find("@merge") == std::string::npos;
 }
 
 std::optional<ChannelId> find_merge_archive_id(const pb::ChannelConfig& config, LogNumber number,

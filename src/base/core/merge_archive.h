@@ -24,7 +24,11 @@ namespace vmesh {
 [[nodiscard]] pb::ChannelConfig create_merge_archive_config(const pb::ChannelConfig& config,
                                                             const pb::Merge& merge);
 
+// True for an archive whose replicas vote, to end its playlists: a merge's, or a retired
+// generation.
 [[nodiscard]] bool is_merge_archive(const pb::ChannelConfig& config);
+// True for the archive of a generation that a change of the ladder ended, while it has voters.
+[[nodiscard]] bool is_retired_generation(const pb::ChannelConfig& config);
 
 // Returns the archive that has `media_id` of `generation`, or its playlist if `media_id` is unset.
 [[nodiscard]] std::optional<ChannelId> find_merge_archive_id(const pb::ChannelConfig& config,

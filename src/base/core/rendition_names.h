@@ -28,6 +28,9 @@ struct RenditionName {
 [[nodiscard]] std::string format_rendition_name(const pb::ChannelConfig& config, LogNumber number,
                                                 std::uint32_t generation);
 
+// True if the suffix of `name` belongs to a generation of the channel after that of `config`.
+[[nodiscard]] bool has_later_generation(const pb::ChannelConfig& config, std::string_view name);
+
 // The inverse of format_rendition_name. Any other `name` has kUnknownGeneration.
 [[nodiscard]] RenditionName parse_rendition_name(const pb::ChannelConfig& config,
                                                  std::string_view name);

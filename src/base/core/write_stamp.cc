@@ -32,6 +32,28 @@ void set_stamp(pb::WriteStamp& destination, Stamp stamp) {
   destination.set_version(stamp.second);
 }
 
+Stamp get_setting_stamp(const pb::ChannelConfig& config, Setting setting) {
+  const auto& stamps = config.setting_stamps();
+  const auto entry = std::ranges::find(stamps, setting, &pb::SettingStamp::setting);
+  return convert_stamp(entry != stamps.end() ? entry->stamp() : config.settings_stamp());
+}
+
+Stamp get_last_setting_stamp(const pb::ChannelConfig& config) {
+  Stamp last = convert_stamp(config.settings_stamp());
+  for (const pb::SettingStamp& entry : config.setting_stamps())
+    last = std::max(last, convert_stamp(entry.stamp()));
+  return last;
+}
+
+pb::SettingStamp& find_or_add_stamp(pb::ChannelConfig& config, Setting setting) {
+  for (pb::SettingStamp& entry : *config.mutable_setting_stamps()) {
+    if (entry.setting() == setting) return entry;
+  }
+  pb::SettingStamp& entry = *config.add_setting_stamps();
+  entry.set_setting(setting);
+  return entry;
+}
+
 std::uint32_t get_unused_generation(const pb::ChannelConfig& config) {
   // A generation that was never initialized issued no epoch and no segment number.
   return std::max(config.min_next_generation(),
@@ -59,7 +81,11 @@ bool has_later_change(const pb::ChannelConfig& left, const pb::ChannelConfig& ri
       (left.policy_version() > right.policy_version() || has_later_revocation(left, right))) {
     return true;
   }
+  const auto has_later_value = [&](Setting setting) {
+    return get_setting_stamp(left, setting) > get_setting_stamp(right, setting);
+  };
   return get_key_stamp(left) > get_key_stamp(right) ||
+         std::ranges::any_of(kSettings, has_later_value) ||
          (left.id() == right.id() && (left.membership().number() > right.membership().number() ||
                                       left.end_count() > right.end_count()));
 }
@@ -71,9 +97,10 @@ bool has_later_change(const pb::NodeInfo& left, const pb::NodeInfo& right) {
 }
 
 std::uint64_t compute_checksum(const pb::ChannelConfig& config) {
-  return compute_hash(config.name(), config.version() + config.id() +
-                                         get_identity_stamp(config).first +
-                                         get_key_stamp(config).first);
+  std::uint64_t sum = config.version() + config.id() + get_identity_stamp(config).first +
+                      get_key_stamp(config).first;
+  for (const Setting setting : kSettings) sum += get_setting_stamp(config, setting).first;
+  return compute_hash(config.name(), sum);
 }
 
 std::uint64_t compute_checksum(const pb::NodeInfo& node) {

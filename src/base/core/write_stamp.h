@@ -3,6 +3,7 @@
 // Orders two copies of a record by the operators' changes in them. A record's version cannot: after
 // etcd was restored or emptied, any repair gives a stale record the highest version.
 
+#include <array>
 #include <cstdint>
 #include <utility>
 
@@ -19,6 +20,19 @@ using Stamp = std::pair<std::uint64_t, std::uint64_t>;
 [[nodiscard]] Stamp get_key_stamp(const pb::ChannelConfig& config);
 [[nodiscard]] Stamp get_lifecycle_stamp(const pb::NodeInfo& node);
 void set_stamp(pb::WriteStamp& destination, Stamp stamp);
+
+using Setting = pb::SettingStamp::Setting;
+inline constexpr auto kSettings = [] {
+  std::array<Setting, pb::SettingStamp::Setting_ARRAYSIZE> settings{};
+  for (std::size_t index = 0; index < settings.size(); ++index)
+    settings[index] = static_cast<Setting>(index);
+  return settings;
+}();
+
+// Of the last update of `setting`, or else of the creation. It is 0 for a channel of release 0.4.0.
+[[nodiscard]] Stamp get_setting_stamp(const pb::ChannelConfig& config, Setting setting);
+[[nodiscard]] Stamp get_last_setting_stamp(const pb::ChannelConfig& config);
+[[nodiscard]] pb::SettingStamp& find_or_add_stamp(pb::ChannelConfig& config, Setting setting);
 
 // Returns the lowest generation that the channel's name has not used.
 [[nodiscard]] std::uint32_t get_unused_generation(const pb::ChannelConfig& config);

@@ -83,6 +83,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     request_.target(request.target);
     request_.set(http::field::host, authority_);
     if (!request.body.empty()) request_.set(http::field::content_type, "application/json");
+    if (!request.if_match.empty()) request_.set(http::field::if_match, request.if_match);
     request_.body() = request.body;
     request_.prepare_payload();
     server_role_ = request.server_role;

@@ -46,6 +46,7 @@ struct ClientRequest {
   Duration timeout = 5s;                      // For connecting, sending and receiving together.
   std::optional<security::Role> server_role;  // If set, a server with another role is sent nothing.
   std::set<std::string> revoked_ids;          // Nor is one whose certificate has one of these ids.
+  std::string if_match{};                     // Sent as that header, unless it is empty.
 };
 
 struct ClientResponse {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "control/channel_activity.h"
+#include "control/channel_json.h"
 #include "control/lifecycle.h"
 #include "core/channel.h"
 #include "core/error_json.h"
@@ -23,27 +24,26 @@ Json convert_node_ids(const google::protobuf::RepeatedPtrField<std::string>& nod
   return std::vector<std::string>(node_ids.begin(), node_ids.end());
 }
 
-Json convert_channel(const pb::ChannelConfig& config) {
-  Json renditions = Json::array();
+// Assignments are several times faster than initializer lists, which a page of 1,000 notices.
+Json convert_channel(const pb::ChannelRecord& record) {
+  const pb::ChannelConfig& config = record.config();
+  Json channel = describe_settings(config);
   for (const pb::RenditionConfig& rendition : config.renditions()) {
-    renditions.push_back({{"name", rendition.name()},
-                          {"bitrate_bps", rendition.bitrate_bps()},
-                          {"cpu_us_per_frame", rendition.cpu_us_per_frame()},
-                          {"candidates", convert_node_ids(rendition.candidates())}});
+    Json& entry = channel["renditions"].emplace_back();
+    entry["name"] = rendition.name();
+    entry["bitrate_bps"] = rendition.bitrate_bps();
+    entry["cpu_us_per_frame"] = rendition.cpu_us_per_frame();
+    entry["candidates"] = convert_node_ids(rendition.candidates());
   }
   const pb::Membership& membership = config.membership();
-  return {{"channel", config.name()},
-          {"generation", config.generation()},
-          {"codec", get_codec_name(config.codec())},
-          {"divergent", config.divergent()},
-          {"low_latency", config.low_latency()},
-          {"retention_s", to_seconds(get_retention(config))},
-          {"initialized", config.initialized()},
-          {"membership_number", membership.number()},
-          {"replicas", convert_node_ids(membership.replicas())},
-          {"next_replicas", convert_node_ids(membership.next_replicas())},
-          {"retiring_replicas", convert_node_ids(membership.retiring_replicas())},
-          {"renditions", std::move(renditions)}};
+  channel["state"] = kListedStateNames.at(static_cast<std::size_t>(get_listed_state(record)));
+  channel["generation"] = config.generation();
+  channel["initialized"] = config.initialized();
+  channel["membership_number"] = membership.number();
+  channel["replicas"] = convert_node_ids(membership.replicas());
+  channel["next_replicas"] = convert_node_ids(membership.next_replicas());
+  channel["retiring_replicas"] = convert_node_ids(membership.retiring_replicas());
+  return channel;
 }
 
 Json convert_process(const pb::NodeInfo& info, bool is_up) {
@@ -93,16 +93,17 @@ std::string format_error(const Error& error) {
   return format_error_json(error.get_code(), error.get_message());
 }
 
-std::string format_channel_list(const StoreMirror& mirror, const PageRequest& request) {
-  const ChannelPage page = select_page(mirror, request, [](const pb::ChannelRecord& record) {
-    return !record.config().deleted() && (record.config().initialized() || record.recovering());
-  });
-  Json body = {{"channels", Json::array()}};
+std::string format_channel_list(const ClusterState& state, const PageRequest& request) {
+  const ChannelPage page = select_page(state, request);
+  // One channel's tree at a time stays in the CPU's cache.
+  std::string json = R"({"channels":[)";
   for (const pb::ChannelRecord* record : page.records) {
-    body["channels"].push_back(convert_channel(record->config()));
+    if (record != page.records.front()) json += ',';
+    json += dump_json(convert_channel(*record));
   }
-  if (!page.next_cursor.empty()) body["next_cursor"] = page.next_cursor;
-  return dump_json(body);
+  json += R"(],"next_cursor":)" +
+          dump_json(page.next_cursor.empty() ? Json() : Json(page.next_cursor)) + '}';
+  return json;
 }
 
 std::string format_cluster(const ClusterState& state) {
@@ -152,6 +153,7 @@ std::string format_primaries(const ClusterState& state, MonotonicTime now) {
            {"active_replicas", activity.replica_ids},
            {"on_air", activity.is_on_air},
            {"viewer_count", activity.viewer_count},
+           {"input", activity.input ? describe_input(*activity.input) : Json()},
            {"last_end", activity.last_end ? describe_session_end(*activity.last_end) : Json()}});
     }
     for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {

@@ -12,7 +12,7 @@ namespace vmesh::control {
 
 [[nodiscard]] std::string format_error(const Error& error);
 // GET /v1/channels.
-[[nodiscard]] std::string format_channel_list(const StoreMirror& mirror,
+[[nodiscard]] std::string format_channel_list(const ClusterState& state,
                                               const PageRequest& request);
 // GET /v1/cluster, without "etcd".
 [[nodiscard]] std::string format_cluster(const ClusterState& state);

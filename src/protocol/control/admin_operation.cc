@@ -3,16 +3,37 @@
 #include <nlohmann/json.hpp>
 
 #include "control/admin_json.h"
+#include "core/channel.h"
 #include "core/stream_key.h"
+#include "node/channel_description.h"
 #include "source/publish_address.h"
 
 namespace vmesh::control {
 
-void AdminOperation::query_replicas(ControllerContext& context, const pb::ChannelConfig& config) {
-  if (!push_throttle.try_acquire(context.get_time(), kPushInterval)) return;
+void AdminOperation::query_replicas(ControllerContext& context, ChannelId channel_id,
+                                    const pb::Membership& membership) {
+  constexpr Duration kQueryInterval = 250ms;
+  if (!query_throttle.try_acquire(context.get_time(), kQueryInterval)) return;
   pb::ControlMessage query;
-  query.set_replica_query(config.id());
-  for (const NodeId& node_id : config.membership().replicas()) context.send(node_id, query);
+  query.set_replica_query(channel_id);
+  for (const NodeId& node_id : membership.replicas()) context.send(node_id, query);
+}
+
+void AdminOperation::query_statuses(ControllerContext& context, ChannelId channel_id,
+                                    Version version, const pb::Membership& membership) {
+  if (std::exchange(inspected_id, channel_id) != channel_id) {
+    status_token = context.generate_token();
+    status_throttle.reset();
+    replies.clear();
+  }
+  if (!status_throttle.try_acquire(context.get_time(), node::kStatusResendInterval)) return;
+  pb::Message message;
+  message.set_channel_id(channel_id);
+  message.set_config_version(version);
+  message.mutable_log()->mutable_status_request()->set_token(status_token);
+  for (const NodeId& node_id : get_members(membership)) {
+    if (!replies.contains(node_id)) context.emit(SendMessage{node_id, Lane::kStream, message});
+  }
 }
 
 bool is_established(const pb::ChannelRecord* record) {

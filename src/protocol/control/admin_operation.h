@@ -14,11 +14,11 @@
 #include "control/key_request.h"
 #include "control/lifecycle.h"
 #include "control/playback_key_editor.h"
+#include "node/log_view.h"
 
 namespace vmesh::control {
 
 inline constexpr Duration kOperationTimeout = 19s;
-inline constexpr Duration kPushInterval = 500ms;
 
 struct AdminReply {
   int status = 0;
@@ -27,8 +27,13 @@ struct AdminReply {
 };
 
 struct AdminOperation {
-  // Asks the replicas of `config` for their reports, at most every kPushInterval.
-  void query_replicas(ControllerContext& context, const pb::ChannelConfig& config);
+  // Asks the replicas for their reports of `channel_id`, at most every 250 ms.
+  void query_replicas(ControllerContext& context, ChannelId channel_id,
+                      const pb::Membership& membership);
+  // Asks the members that are not in `replies` for their statuses. Another `channel_id` starts
+  // anew.
+  void query_statuses(ControllerContext& context, ChannelId channel_id, Version version,
+                      const pb::Membership& membership);
 
   ControlRequest request;  // request_id is 0 if no client waits.
   std::uint64_t barrier = 0;
@@ -43,6 +48,15 @@ struct AdminOperation {
   std::uint64_t sealed_number = 0;  // Of the membership whose merge the request waits for.
   std::set<NodeId> avoided_nodes;
   Throttle push_throttle;
+  Throttle query_throttle;
+  std::uint64_t token = 0;    // Identifies an update in the store.
+  bool is_done = false;       // The update or the end has taken effect. A new ladder may follow.
+  bool needs_quorum = false;  // The change is confirmed only once a quorum of the replicas has it.
+  std::optional<std::uint32_t> retired_generation;  // The one that it replaces for a new ladder.
+  ChannelId inspected_id = 0;
+  std::uint64_t status_token = 0;
+  Throttle status_throttle;
+  node::Replies replies;        // Of that channel's replicas.
   ChannelId placement_id = 0;   // Of the placement whose replicas the request waits for.
   std::set<NodeId> active_ids;  // Those of them that have announced their activation.
   int slot_change_count = 0;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "control/admin_json.h"
+#include "control/channel_inspector.h"
 #include "control/channel_request.h"
 #include "control/playback_request.h"
 #include "core/channel.h"
@@ -40,8 +41,12 @@ void AdminService::handle_request(ControlRequest request) {
       check_name("channel", operation.request.channel);
       check_rotation_request(operation.request.body);
       operation.key = {operation.request.stream_key, operation.request.body};
-    } else if (kind == Kind::kDeleteChannel || kind == Kind::kRecoverChannel ||
-               kind == Kind::kEndBroadcast) {
+    } else if (kind == Kind::kUpdateChannel) {
+      check_name("channel", operation.request.channel);
+      // The channel's codec may add conditions.
+      std::ignore = parse_update_request(operation.request.body, pb::CODEC_SYNTHETIC);
+    } else if (kind == Kind::kGetChannel || kind == Kind::kDeleteChannel ||
+               kind == Kind::kRecoverChannel || kind == Kind::kEndBroadcast) {
       check_name("channel", operation.request.channel);
     } else if (kind == Kind::kListChannels || kind == Kind::kGetBackup) {
       operation.page = parse_page_request(operation.request.query);
@@ -80,12 +85,20 @@ bool AdminService::can_place_early(const AdminOperation& operation) const {
 }
 
 void AdminService::resume_recovery(const std::string& name) {
+  start_operation(Kind::kRecoverChannel, name);
+}
+
+void AdminService::start_ladder_change(const std::string& name) {
+  start_operation(Kind::kChangeLadder, name);
+}
+
+void AdminService::start_operation(Kind kind, const std::string& name) {
   if (operations_.size() < kMaxOperationCount &&
       std::ranges::none_of(operations_, [&](const AdminOperation& operation) {
-        return operation.request.channel == name;
+        return operation.request.channel == name && operation.request.kind != Kind::kGetChannel;
       })) {
-    // With a target, the operation never raises the generation again.
-    operations_.push_back({.request = {.kind = Kind::kRecoverChannel, .channel = name},
+    // With a target, a recovery never raises the generation again.
+    operations_.push_back({.request = {.kind = kind, .channel = name},
                            .start_time = context_.get_time(),
                            .target = *state_.get_mirror().find_channel(name),
                            .placement_time = context_.get_time()});
@@ -118,6 +131,14 @@ void AdminService::handle_activation(const NodeId& source, ChannelId channel_id)
   run_step(operation);
 }
 
+void AdminService::handle_status_reply(const NodeId& source, const pb::ReplicaStatus& status) {
+  const auto operation =
+      std::ranges::find(operations_, status.request_token(), &AdminOperation::status_token);
+  if (operation == operations_.end() || operation->inspected_id == 0) return;
+  operation->replies[source] = status;
+  run_step(operation);
+}
+
 void AdminService::handle_sync_response(const NodeId& source, const pb::DirectorySync& response) {
   const auto operation = std::ranges::find_if(operations_, [&](AdminOperation& candidate) {
     return (candidate.sync && candidate.sync->handle_response(source, response)) ||
@@ -146,6 +167,7 @@ void AdminService::abort_operations(AdminService& successor) {
 std::optional<pb::DirectoryEntries> AdminService::find_changed_entries(
     const AdminOperation& operation) const {
   const StoreMirror& mirror = state_.get_mirror();
+  if (operation.request.kind == Kind::kGetChannel) return std::nullopt;
   if (const pb::ChannelRecord* record = mirror.find_channel(operation.request.channel)) {
     return state_.create_entries(record->config());
   }
@@ -182,9 +204,8 @@ std::optional<AdminReply> AdminService::advance_until_synced(AdminOperation& ope
     operation.synced_reply = *std::move(reply);
     // Replicas grant leases without a controller, so every quorum needs one that refuses the key.
     std::optional<pb::Membership> membership;
-    if (operation.request.kind == Kind::kRotateKey) membership = entries->channels(0).membership();
     // A segment names the policy version that any replica of its quorum has.
-    if (operation.request.kind == Kind::kRevokeViewers)
+    if (operation.request.kind == Kind::kRotateKey || operation.request.kind == Kind::kRevokeViewers || operation.needs_quorum)
       membership = entries->channels(0).membership();
     if (operation.request.kind == Kind::kDeleteChannel && operation.target) {
       membership = operation.target->config().membership();  // A tombstone has none.
@@ -206,6 +227,13 @@ std::optional<AdminReply> AdminService::advance_until_synced(AdminOperation& ope
         503, Error("unavailable",
                    "etcd has the revocation, but two replicas of channel={} did not save it, so a "
                    "node without a controller may still serve the viewer; repeat the request",
+operation.request.channel));
+  }
+  if (!operation.sync->lacks_cabinets() && operation.needs_quorum) {
+    return create_error_reply(
+        503, Error("unavailable",
+                   "etcd has the update, but two replicas of channel={} did not save it, and may "
+                   "follow the previous settings until they reach a controller",
                    operation.request.channel));
   }
   if (!operation.sync->lacks_cabinets()) {
@@ -276,7 +304,9 @@ std::optional<AdminReply> AdminService::advance_operation(AdminOperation& operat
   if (request.kind == Kind::kGetBackup)
     return AdminReply{200, format_backup(mirror, operation.page)};
   if (request.kind == Kind::kListChannels)
-    return AdminReply{200, format_channel_list(mirror, operation.page)};
+    return AdminReply{200, format_channel_list(state_, operation.page)};
+  if (request.kind == Kind::kGetChannel)
+    return advance_inspection(context_, operation, mirror.find_channel(request.channel));
   if (request.kind == Kind::kListPlaybackKeys) return playback_keys_.list_keys();
   if (age >= kOperationTimeout) {
     return create_error_reply(503,
@@ -310,6 +340,11 @@ std::optional<AdminReply> AdminService::advance_operation(AdminOperation& operat
   if (request.kind == Kind::kRecoverChannel) return recovery_.advance_recovery(operation, stored);
   if (request.kind == Kind::kRotateKey) return editor_.advance_rotation(operation, stored);
   if (request.kind == Kind::kEndBroadcast) return editor_.advance_end(operation, stored);
+  if (request.kind == Kind::kUpdateChannel) return editor_.advance_update(operation, stored);
+  if (request.kind == Kind::kChangeLadder) {
+    if (is_established(stored) && !ladders_.advance_change(operation, *stored)) return std::nullopt;
+    return AdminReply{.status = 204};
+  }
   return editor_.advance_deletion(operation, stored);
 }
 

@@ -22,10 +22,14 @@ class AdminService {
   void handle_request(ControlRequest request);
   // Continues the recovery of `name` for a controller that died, unless one is in progress here.
   void resume_recovery(const std::string& name);
+  // Applies the pending ladder of `name` if it is off air, unless a request for it is in progress
+  // here.
+  void start_ladder_change(const std::string& name);
   // Runs the next step of every request that can proceed.
   void advance_operations();
   // The replica of `channel_id` on `source` has become active.
   void handle_activation(const NodeId& source, ChannelId channel_id);
+  void handle_status_reply(const NodeId& source, const pb::ReplicaStatus& status);
   void handle_sync_response(const NodeId& source, const pb::DirectorySync& response);
   // Answers every request with 503, because the mirror is being discarded. A restore, which starts
   // an era itself, and kGetCluster continue at `successor`.
@@ -33,6 +37,8 @@ class AdminService {
   [[nodiscard]] std::size_t get_operation_count() const { return operations_.size(); }
 
  private:
+  // Starts an operation without a client, unless one concerns the channel `name`.
+  void start_operation(ControlRequest::Kind kind, const std::string& name);
   // Returns the records that a successful `operation` has changed, and that nodes must sync.
   [[nodiscard]] std::optional<pb::DirectoryEntries> find_changed_entries(
       const AdminOperation& operation) const;
@@ -51,7 +57,8 @@ class AdminService {
   StoreVerifier& verifier_;
   ChannelCreator creator_{context_, state_};
   ChannelRecovery recovery_{context_, state_, creator_};
-  ChannelEditor editor_{context_, state_};
+  LadderChanger ladders_{context_, state_, creator_};
+  ChannelEditor editor_{context_, state_, ladders_};
   ClusterEditor cluster_{context_, state_, verifier_};
   PlaybackKeyEditor playback_keys_{context_, state_};
   RevocationEditor revocations_{context_, state_};

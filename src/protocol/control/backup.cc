@@ -50,7 +50,8 @@ void check_fields(const pb::NodeInfo& node) {
 
 void check_fields(const pb::ChannelConfig& config) {
   const std::string& name = config.name();
-  for (const Stamp& stamp : {get_identity_stamp(config), get_key_stamp(config)}) {
+  for (const Stamp& stamp :
+       {get_identity_stamp(config), get_key_stamp(config), get_last_setting_stamp(config)}) {
     check_order_fields(
         name, std::max({config.version(), config.membership().number(), stamp.second}), stamp);
   }

@@ -14,10 +14,12 @@ ChannelActivity get_channel_activity(const pb::ChannelConfig& config,
     activity.replica_ids.push_back(node_id);
     on_air_count += static_cast<int>(report.on_air());
     activity.viewer_count += report.audience();
+    if (report.has_input()) activity.input = report.input();
     if (report.has_session_end()) activity.last_end = report.session_end();
   }
   activity.is_on_air = 2 * on_air_count > std::ssize(activity.replica_ids);  // One replica may lag.
   if (activity.is_on_air) activity.last_end.reset();
+  if (!activity.is_on_air) activity.input.reset();
   return activity;
 }
 

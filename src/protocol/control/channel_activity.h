@@ -13,6 +13,7 @@ struct ChannelActivity {
   std::vector<NodeId> replica_ids;
   bool is_on_air = false;
   std::uint64_t viewer_count = 0;
+  std::optional<pb::InputStatus> input;    // Only while on air.
   std::optional<pb::SessionEnd> last_end;  // Only while off air.
 };
 

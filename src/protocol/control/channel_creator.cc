@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "control/channel_update.h"
 #include "control/placement.h"
 #include "control/slot_balance.h"
 #include "control/upgrade.h"
@@ -18,6 +19,8 @@ namespace {
 // Nodes that started with this controller need this long to report.
 constexpr Duration kCabinetWaitTimeout = 3s;
 constexpr Duration kActivationTimeout = 5s;
+constexpr Duration kPushInterval = 500ms;
+constexpr Duration kRetirementTimeout = 12s;  // A paused rendition ends within 8 s.
 // Rounds of restore_takeover_bound per creation. Rebalancing corrects what remains.
 constexpr int kMaxCorrectionCount = 8;
 // Placements per creation that are repeated because their slot is crowded.
@@ -40,11 +43,63 @@ std::optional<Error> find_capacity_error(const StoreMirror& mirror,
   return std::nullopt;
 }
 
-}  // namespace
-
 void set_next_generation(pb::ChannelConfig& config, const pb::ChannelRecord* stored) {
   config.set_generation(stored == nullptr ? 0 : get_unused_generation(stored->config()));
   config.set_names_include_generation(true);
+}
+
+// True if `config` follows a change of the ladder, and can keep its replicas, which hold the
+// archive. Otherwise new ones would copy it.
+bool can_keep_replicas(const pb::ChannelConfig& config, const LoadModel& model,
+                       const std::set<NodeId>& avoided_nodes) {
+  return !config.archives().empty() && config.archives().rbegin()->has_voters() &&
+         std::ranges::all_of(config.membership().replicas(), [&](const NodeId& node_id) {
+           const LoadModel::Node* node = model.find_node(node_id);
+           return node != nullptr && node->health == NodeHealth::kHealthy &&
+                  !node->disk_unavailable && !avoided_nodes.contains(node_id);
+         });
+}
+
+}  // namespace
+
+pb::ChannelRecord create_next_generation(const pb::ChannelRecord& stored) {
+  pb::ChannelRecord record = stored;
+  record.set_recovering(true);
+  record.clear_backfilling_replicas();
+  record.clear_on_air();
+  record.clear_live();
+  pb::ChannelConfig& config = *record.mutable_config();
+  if (config.initialized()) {
+    pb::ArchivedGeneration& archive = *config.add_archives();
+    archive.set_id(config.id());
+    archive.set_generation(config.generation());
+    archive.set_names_include_generation(config.names_include_generation());
+    *archive.mutable_merges() = config.merges();
+    pb::Membership& membership = *archive.mutable_membership();
+    membership.set_number(config.membership().number() + 1);
+    *membership.mutable_retiring_replicas() = config.membership().retiring_replicas();
+    for (const NodeId& node_id : get_members(config.membership())) {
+      if (!contains_node(membership.retiring_replicas(), node_id)) {
+        membership.add_retiring_replicas(node_id);
+      }
+    }
+  }
+  for (pb::RenditionConfig& rendition : *config.mutable_renditions()) rendition.clear_handover();
+  if (has_pending_settings(config)) {
+    for (pb::ArchivedGeneration& archive : *config.mutable_archives()) {
+      if (!archive.renditions().empty()) continue;
+      *archive.mutable_renditions() = config.renditions();
+      for (pb::RenditionConfig& rendition : *archive.mutable_renditions())
+        rendition.clear_candidates();
+      archive.set_low_latency(config.low_latency());
+    }
+    apply_pending_settings(config);
+  }
+  config.clear_merges();
+  config.clear_end_count();
+  config.set_initialized(false);
+  set_next_generation(config, &stored);
+  return record;
 }
 
 std::optional<AdminReply> ChannelCreator::advance_creation(AdminOperation& operation,
@@ -97,10 +152,13 @@ std::optional<AdminReply> ChannelCreator::await_replicas(AdminOperation& operati
     if (mirror.get_revision() < mirror.get_channels().at(config.name()).revision)
       return std::nullopt;
     if (operation.slot_change_count < kMaxSlotChangeCount &&
+        !can_keep_replicas(config, state_.get_load_model(), operation.avoided_nodes) &&
         exceeds_slot_share(state_.get_load_model(), config)) {
       ++operation.slot_change_count;
       return write_placement(operation, stored);
     }
+    pb::ChannelRecord finished = stored;
+    if (!finish_retirement(operation, finished)) return std::nullopt;
     pb::ChannelRecord record = stored;
     if (operation.spread_count < kMaxSpreadCount &&
         spread_primaries(state_.get_load_model(), record)) {
@@ -115,9 +173,14 @@ std::optional<AdminReply> ChannelCreator::await_replicas(AdminOperation& operati
         return std::nullopt;
       }
     }
+    const bool changes_ladder =
+        !config.archives().empty() && is_retired(*config.archives().rbegin());
+    *record.mutable_config()->mutable_archives() = finished.config().archives();
     record.mutable_config()->set_initialized(true);
     record.set_recovering(false);
-    state_.write_channel(record, {stored.recovering() ? "channel_recovered" : "channel_created",
+    state_.write_channel(record, {!stored.recovering() ? "channel_created"
+                                  : changes_ladder     ? "ladder_changed"
+                                                       : "channel_recovered",
                                   fmt::format("generation={}, replicas=[{}]", config.generation(),
                                               fmt::join(config.membership().replicas(), ","))});
     return std::nullopt;
@@ -141,6 +204,45 @@ std::optional<AdminReply> ChannelCreator::await_replicas(AdminOperation& operati
   return std::nullopt;
 }
 
+bool ChannelCreator::finish_retirement(AdminOperation& operation, pb::ChannelRecord& record) {
+  auto& archives = *record.mutable_config()->mutable_archives();
+  if (archives.empty() || !archives.rbegin()->has_voters()) return true;
+  pb::ArchivedGeneration& archive = *archives.rbegin();
+  const auto get_report = [&](const NodeId& node_id) -> const pb::ReplicaReport& {
+    return state_.get_reports().get_replica(archive.id(), node_id);
+  };
+  const auto has_ended = [&](const NodeId& node_id) {
+    const pb::ReplicaReport& report = get_report(node_id);
+    return report.retired() && !report.on_air() && report.end_count() >= archive.end_count();
+  };
+  const auto is_fenced = [&](const NodeId& node_id) {
+    return get_report(node_id).retired() || is_member(record.config().membership(), node_id) ||
+           state_.get_load_model().get_health(node_id) == NodeHealth::kDown;
+  };
+  if (has_quorum(archive.voters(), has_ended)) {
+    operation.query_statuses(context_, archive.id(), record.config().version(), archive.voters());
+    for (const auto& [node_id, status] : operation.replies) {
+      if (!has_ended(node_id) || status.logs().empty()) continue;
+      *archive.mutable_sessions() = status.logs(kFrameLog).tail().epoch_start().closed_sessions();
+      if (get_report(node_id).has_last_session())
+        *archive.add_sessions() = get_report(node_id).last_session();
+      if (archive.sessions().empty()) archives.RemoveLast();
+      return true;
+    }
+  }
+  if (context_.get_time() - operation.placement_time < kRetirementTimeout ||
+      !has_quorum(archive.voters(), is_fenced)) {
+    operation.query_replicas(context_, archive.id(), archive.voters());
+    return false;
+  }
+  // The voters have failed, so the archive keeps what a recovery would.
+  for (const NodeId& node_id : archive.voters().replicas()) {
+    if (get_report(node_id).has_last_session())
+      *archive.add_sessions() = get_report(node_id).last_session();
+  }
+  return true;
+}
+
 std::optional<AdminReply> ChannelCreator::write_placement(AdminOperation& operation,
                                                           pb::ChannelRecord record) {
   const MonotonicTime now = context_.get_time();
@@ -150,7 +252,9 @@ std::optional<AdminReply> ChannelCreator::write_placement(AdminOperation& operat
       std::max(record.config().generation(), state_.get_min_new_generation()));
   const std::size_t cabinet_count = state_.get_monitor().get_up_cabinet_count();
   if (cabinet_count >= kReplicaCount &&
-      place_channel(state_.get_load_model(), record, operation.avoided_nodes)) {
+      place_channel(
+          state_.get_load_model(), record, operation.avoided_nodes,
+          can_keep_replicas(record.config(), state_.get_load_model(), operation.avoided_nodes))) {
     operation.placement_time = now;
     operation.placement_id = record.config().id();
     operation.active_ids.clear();

@@ -7,8 +7,16 @@
 
 namespace vmesh::control {
 
-// Gives `config` the lowest generation that the name of `stored`, which may be null, has not used.
-void set_next_generation(pb::ChannelConfig& config, const pb::ChannelRecord* stored);
+inline constexpr int kMaxArchiveCount = 8;
+
+// Returns the next generation of `stored`, with its pending settings, and not yet placed. The
+// current replicas keep their segments.
+[[nodiscard]] pb::ChannelRecord create_next_generation(const pb::ChannelRecord& stored);
+
+// True if a change of the ladder ended `archive`, and no recovery.
+[[nodiscard]] inline bool is_retired(const pb::ArchivedGeneration& archive) {
+  return archive.end_count() != 0;
+}
 
 // Places a new channel, or the next generation of one, and initializes it.
 class ChannelCreator {
@@ -25,6 +33,10 @@ class ChannelCreator {
                                            const pb::ChannelRecord& stored);
 
  private:
+  // Returns false until the generation before `record` has ended its broadcast, if a change of the
+  // ladder ended it. Then notes its sessions, or drops its archive if it had none.
+  [[nodiscard]] bool finish_retirement(AdminOperation& operation, pb::ChannelRecord& record);
+
   ControllerContext& context_;
   ClusterState& state_;
 };

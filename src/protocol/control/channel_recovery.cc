@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "control/channel_update.h"
 #include "control/tail_merge.h"
 #include "core/channel.h"
 #include "core/merges.h"
@@ -16,38 +17,6 @@ namespace {
 
 // Replicas that have just restarted need this long to reconcile.
 constexpr Duration kReplicaQueryDuration = 2s;
-constexpr int kMaxArchiveCount = 8;
-
-// Returns the next generation of `stored`, not yet placed. The current replicas keep their
-// segments.
-pb::ChannelRecord create_recovery_record(const pb::ChannelRecord& stored) {
-  pb::ChannelRecord record = stored;
-  record.set_recovering(true);
-  record.clear_backfilling_replicas();
-  record.clear_on_air();
-  pb::ChannelConfig& config = *record.mutable_config();
-  if (config.initialized()) {
-    pb::ArchivedGeneration& archive = *config.add_archives();
-    archive.set_id(config.id());
-    archive.set_generation(config.generation());
-    archive.set_names_include_generation(config.names_include_generation());
-    *archive.mutable_merges() = config.merges();
-    pb::Membership& membership = *archive.mutable_membership();
-    membership.set_number(config.membership().number() + 1);
-    *membership.mutable_retiring_replicas() = config.membership().retiring_replicas();
-    for (const NodeId& node_id : get_members(config.membership())) {
-      if (!contains_node(membership.retiring_replicas(), node_id)) {
-        membership.add_retiring_replicas(node_id);
-      }
-    }
-  }
-  for (pb::RenditionConfig& rendition : *config.mutable_renditions()) rendition.clear_handover();
-  config.clear_merges();
-  config.clear_end_count();
-  config.set_initialized(false);
-  set_next_generation(config, &stored);
-  return record;
-}
 
 AdminReply create_recovery_reply(const pb::ChannelConfig& config) {
   return {200,
@@ -81,9 +50,11 @@ std::optional<AdminReply> ChannelRecovery::advance_recovery(AdminOperation& oper
   }
   const std::uint32_t generation = stored->config().generation();
   if (generation < operation.target->config().generation()) {
-    // A concurrent request may have rotated the key.
+    // A concurrent request may have rotated the key, or updated a setting.
     operation.target->set_first_stream_key_hash(stored->first_stream_key_hash());
     copy_stream_key(stored->config(), *operation.target->mutable_config());
+    copy_settings(stored->config(), *operation.target->mutable_config());
+    *operation.target->mutable_update_tokens() = stored->update_tokens();
     return creator_.write_placement(operation, *operation.target);
   }
   if (!stored->config().initialized()) return creator_.await_replicas(operation, *stored);
@@ -94,7 +65,7 @@ std::optional<AdminReply> ChannelRecovery::plan_recovery(AdminOperation& operati
                                                          const pb::ChannelRecord& stored) {
   const pb::ChannelConfig& config = stored.config();
   if (!config.initialized()) {
-    operation.target = create_recovery_record(stored);  // Continues another request's recovery.
+    operation.target = create_next_generation(stored);  // Continues another request's recovery.
     return std::nullopt;
   }
   const auto get_report = [&](const NodeId& node_id) -> const pb::ReplicaReport& {
@@ -102,7 +73,7 @@ std::optional<AdminReply> ChannelRecovery::plan_recovery(AdminOperation& operati
   };
   const auto has_answered = [&](const NodeId& id) { return get_report(id).channel_id() != 0; };
   const auto& replicas = config.membership().replicas();
-  operation.query_replicas(context_, config);
+  operation.query_replicas(context_, config.id(), config.membership());
   if (!operation.query_time) operation.query_time = context_.get_time();
   if (context_.get_time() - *operation.query_time < kReplicaQueryDuration) return std::nullopt;
 
@@ -168,7 +139,7 @@ std::optional<AdminReply> ChannelRecovery::plan_recovery(AdminOperation& operati
                                          "generations; wait until they expire",
                                          config.name(), kMaxArchiveCount));
   }
-  operation.target = create_recovery_record(stored);
+  operation.target = create_next_generation(stored);
   pb::ArchivedGeneration& archive =
       *operation.target->mutable_config()->mutable_archives()->rbegin();
   archive.set_retention_ms(context_.get_settings().archive_retention / 1ms);

@@ -71,13 +71,23 @@ void ChannelReports::remove_expired(MonotonicTime now) {
   std::erase_if(primaries_, [&](const auto& entry) { return is_expired(entry.second); });
 }
 
+const ChannelReports::Replica* ChannelReports::find_replica(ChannelId channel_id,
+                                                            const NodeId& node_id) const {
+  const auto entry = replicas_.find(channel_id);
+  if (entry == replicas_.end()) return nullptr;
+  const auto replica = std::ranges::find(entry->second, node_id, &Replica::node_id);
+  return replica == entry->second.end() ? nullptr : &*replica;
+}
+
 const pb::ReplicaReport& ChannelReports::get_replica(ChannelId channel_id,
                                                      const NodeId& node_id) const {
-  if (const auto entry = replicas_.find(channel_id); entry != replicas_.end()) {
-    const auto replica = std::ranges::find(entry->second, node_id, &Replica::node_id);
-    if (replica != entry->second.end()) return replica->report;
-  }
-  return pb::ReplicaReport::default_instance();
+  const Replica* replica = find_replica(channel_id, node_id);
+  return replica == nullptr ? pb::ReplicaReport::default_instance() : replica->report;
+}
+
+MonotonicTime ChannelReports::get_replica_time(ChannelId channel_id, const NodeId& node_id) const {
+  const Replica* replica = find_replica(channel_id, node_id);
+  return replica == nullptr ? kDistantPast : replica->time;
 }
 
 const ChannelReports::Primary* ChannelReports::find_primary(LogId log_id) const {

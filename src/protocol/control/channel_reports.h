@@ -35,6 +35,8 @@ class ChannelReports {
   // Returns a report with default values if there is none.
   [[nodiscard]] const pb::ReplicaReport& get_replica(ChannelId channel_id,
                                                      const NodeId& node_id) const;
+  // Returns when that report arrived, or kDistantPast.
+  [[nodiscard]] MonotonicTime get_replica_time(ChannelId channel_id, const NodeId& node_id) const;
   [[nodiscard]] const Primary* find_primary(LogId log_id) const;
   [[nodiscard]] const std::map<LogId, Primary>& get_primaries() const { return primaries_; }
 
@@ -45,6 +47,8 @@ class ChannelReports {
     MonotonicTime time;
   };
   using Expiry = std::pair<MonotonicTime, ChannelId>;
+
+  [[nodiscard]] const Replica* find_replica(ChannelId channel_id, const NodeId& node_id) const;
 
   // Off-air channels have replicas too, so there may be far more of them than of primaries.
   std::unordered_map<ChannelId, std::list<Replica>> replicas_;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <initializer_list>
 #include <nlohmann/json.hpp>
 #include <regex>
 #include <set>
@@ -23,6 +22,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::size_t kMaxBodyBytes = 16 << 10;
+constexpr int kMaxDepth = 16;
 constexpr std::size_t kMaxLadderSize = 8;
 constexpr std::uint64_t kMinBitrateBps = 1000;
 constexpr std::uint64_t kMaxBitrateBps = 100'000'000;
@@ -56,13 +56,14 @@ const Json& get_field(const Json& object, const char* key) {
 }
 
 void check_object(const Json& value, const char* code, std::string_view location,
-                  std::initializer_list<std::string_view> keys) {
+                  const std::vector<std::string_view>& keys) {
   if (!value.is_object()) {
     throw Error(code, "{}={}, expected an object", location, format_value(value));
   }
   for (const auto& item : value.items()) {
     if (std::ranges::find(keys, item.key()) == keys.end()) {
-      throw Error(code, "{} has the unknown field {}", location, format_value(item.key()));
+      throw Error(code, "{} has the unknown field {}, expected only {}", location,
+                  format_value(item.key()), fmt::join(keys, ", "));
     }
   }
 }
@@ -160,12 +161,22 @@ std::uint64_t parse_retention_ms(const Json& value) {
   return from_seconds(value.get<double>()) / 1ms;
 }
 
-Json parse_body(std::string_view body, std::initializer_list<std::string_view> keys) {
+// Returns `fields` and the names of the settings.
+std::vector<std::string_view> list_fields(std::vector<std::string_view> fields) {
+  fields.insert(fields.end(), kSettingNames.begin(), kSettingNames.end());
+  return fields;
+}
+
+Json parse_body(std::string_view body, const std::vector<std::string_view>& keys) {
   if (body.size() > kMaxBodyBytes) {
     throw Error("bad_request", "body has {} bytes, expected at most {}", body.size(),
                 kMaxBodyBytes);
   }
-  Json request = Json::parse(body, nullptr, false);
+  const auto check_depth = [](int depth, Json::parse_event_t, const Json&) {
+    if (depth <= kMaxDepth) return true;
+    throw Error("bad_request", "body is nested more than {} levels deep", kMaxDepth);
+  };
+  Json request = Json::parse(body, check_depth, false);
   if (request.is_discarded()) throw Error("bad_request", "body is not valid JSON");
   check_object(request, "bad_request", "body", keys);
   return request;
@@ -224,12 +235,12 @@ void parse_settings(const Json& request, pb::ChannelConfig& config) {
 
 }  // namespace
 
-bool has_valid_settings(const pb::ChannelConfig& config) {
+bool is_valid_ladder(const Ladder& ladder, pb::Codec codec) {
   std::set<std::string> names;
   const auto is_valid_rendition = [&](const pb::RenditionConfig& rendition) {
     const bool is_source = names.empty();
-    const bool has_size = !is_source && config.codec() == pb::CODEC_H264;
-    return names.insert(rendition.name()).second &&
+    const bool has_size = !is_source && codec == pb::CODEC_H264;
+    return is_valid_name(rendition.name()) && names.insert(rendition.name()).second &&
            is_source == (rendition.name() == kSourceRenditionName) &&
            (is_source || rendition.bitrate_bps() >= kMinBitrateBps) &&
            rendition.bitrate_bps() <= kMaxBitrateBps &&
@@ -237,25 +248,39 @@ bool has_valid_settings(const pb::ChannelConfig& config) {
            (!has_size || (is_valid_picture_size(rendition.width()) &&
                           is_valid_picture_size(rendition.height())));
   };
+  return std::ranges::all_of(ladder, is_valid_rendition) && names.size() <= kMaxLadderSize + 1;
+}
+
+bool has_valid_settings(const pb::ChannelConfig& config) {
   const auto is_valid_retention = [](const auto& message) {
     return message.retention_ms() <= kMaxStoredRetentionMs;
   };
   return pb::Codec_IsValid(config.codec()) && pb::Priority_IsValid(config.priority()) &&
          pb::Transcoding_IsValid(config.transcoding()) && pb::Playback_IsValid(config.playback()) &&
          is_valid_retention(config) && std::ranges::all_of(config.archives(), is_valid_retention) &&
-         std::ranges::all_of(config.renditions(), is_valid_rendition) &&
-         names.size() <= kMaxLadderSize + 1;
+         is_valid_ladder(config.renditions(), config.codec()) &&
+         is_valid_ladder(config.pending_renditions(), config.codec()) &&
+         config.setting_stamps_size() <= std::ssize(kSettings);
 }
 
 void check_rotation_request(std::string_view body) {
   if (!body.empty()) parse_body(body, {"idempotency_key"});
 }
 
+ChannelUpdate parse_update_request(std::string_view body, pb::Codec codec) {
+  const Json request = parse_body(body, list_fields({}));
+  ChannelUpdate update;
+  update.values.set_codec(codec);
+  parse_settings(request, update.values);
+  for (const Setting setting : kSettings) {
+    if (request.contains(kSettingNames.at(setting))) update.settings.push_back(setting);
+  }
+  return update;
+}
+
 pb::ChannelConfig parse_channel_request(std::string_view body) {
-  const Json request =
-      parse_body(body, {"channel", "ladder", "divergent", "low_latency", "codec", "retention_s",
-                        "idempotency_key", "priority", "transcoding", "transcode_min_viewers",
-                        "playback", "suspended", "record"});
+  const Json request = parse_body(
+      body, list_fields({"channel", "codec", "divergent", "retention_s", "idempotency_key"}));
 
   const Json& name = get_field(request, "channel");
   if (!name.is_string()) {

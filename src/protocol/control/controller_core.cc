@@ -44,7 +44,12 @@ class ControllerCore::Services {
     state_.get_monitor().detect_pause();
     std::visit(Overloaded{
                    [&](Tick&) { handle_tick(); },
-                   [&](PeerMessage& peer) { handle_message(peer.source, peer.message.control()); },
+                   [&](PeerMessage& peer) {
+                     if (peer.message.log().has_status_reply())
+                       return admin_.handle_status_reply(peer.source,
+                                                         peer.message.log().status_reply());
+                     handle_message(peer.source, peer.message.control());
+                   },
                    [&](StoreReadResult& result) {
                      state_.get_mirror().handle_read_result(result);
                      handle_store_change();
@@ -210,6 +215,17 @@ std::map<std::string, ChannelActivity> ControllerCore::list_activities() const {
     activities[config.name()] = get_channel_activity(config, state.get_reports());
   }
   return activities;
+}
+
+std::map<std::string, pb::InputStatus> ControllerCore::list_inputs() const {
+  const ClusterState& state = services_->get_state();
+  std::map<std::string, pb::InputStatus> inputs;
+  for (const auto& [name, record] : state.get_index().get_live_channels()) {
+    if (!state.get_monitor().owns_shard(get_shard(record->config().id()))) continue;
+    if (auto input = get_channel_activity(record->config(), state.get_reports()).input)
+      inputs[name] = *std::move(input);
+  }
+  return inputs;
 }
 
 TombstoneCache& ControllerCore::get_tombstones() { return context_->get_tombstones(); }

@@ -37,6 +37,9 @@ struct ControlRequest {
   enum class Kind : std::uint8_t {
     kCreateChannel,
     kListChannels,
+    kGetChannel,
+    kUpdateChannel,
+    kChangeLadder,  // Only a controller itself starts it.
     kDeleteChannel,
     kRecoverChannel,
     kRotateKey,
@@ -56,12 +59,13 @@ struct ControlRequest {
 
   RequestId request_id = 0;  // Not 0.
   Kind kind = Kind::kGetCluster;
-  std::string channel;  // kDeleteChannel, kRecoverChannel, kRotateKey and kEndBroadcast.
+  std::string channel;  // The name in the path.
   std::string body;     // JSON. See docs/admin-api.md.
   // kCreateChannel and kRotateKey: a new random key, or the salt of one that the body derives.
   std::string stream_key;
   std::int64_t unix_time_ms = 0;  // Wall-clock time of arrival. See core/write_stamp.h.
   std::string query;              // kListChannels and kGetBackup.
+  std::string if_match;           // kUpdateChannel: the value of that header.
 };
 
 // Each channel counts at its owner only, so that sums over the controllers are the fleet's.
@@ -110,6 +114,8 @@ class ControllerCore {
   [[nodiscard]] HealthCounts count_health() const;
   // Of the channels that this controller owns, by name.
   [[nodiscard]] std::map<std::string, ChannelActivity> list_activities() const;
+  // Only those with an input, at a cost that the others do not raise.
+  [[nodiscard]] std::map<std::string, pb::InputStatus> list_inputs() const;
   // The host adds the saved tombstones before the first input, and saves each change.
   [[nodiscard]] TombstoneCache& get_tombstones();
 

@@ -142,19 +142,21 @@ const Node* choose_less_loaded_primary(const LoadModel& model, const pb::Channel
 }  // namespace
 
 bool place_channel(LoadModel& model, pb::ChannelRecord& record,
-                   const std::set<NodeId>& avoided_nodes) {
+                   const std::set<NodeId>& avoided_nodes, bool keeps_replicas) {
   pb::ChannelConfig& config = *record.mutable_config();
   model.remove_channel(config.name());
-  config.set_slot(choose_slot(model, config.id()));
+  const auto previous_replicas = config.membership().replicas();
+  if (!keeps_replicas) config.set_slot(choose_slot(model, config.id()));
   config.clear_membership();
   config.mutable_membership()->set_number(1);
+  if (keeps_replicas) *config.mutable_membership()->mutable_replicas() = previous_replicas;
   Constraints constraints{.requires_disk = true,
                           .basis = get_basis(record),
                           .uplink_bps = get_replica_uplink_bps(config),
                           .avoided_nodes = &avoided_nodes,
                           .seed = config.id()};
   const auto has_space = [](const Node& node) { return node.has_unreserved_space(0); };
-  for (int index = 0; index < kReplicaCount; ++index) {
+  while (config.membership().replicas_size() < kReplicaCount) {
     const Node* replica =
         choose_node(model, constraints, {config.slot(), has_space}, [&](const Node& node) {
           return std::tuple(!has_space(node), node.slot != config.slot(), node.replica_count);

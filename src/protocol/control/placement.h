@@ -17,9 +17,11 @@ inline constexpr double kBusyUtilization = 0.4;
 // Sets the slot, the replicas and the candidates of `record`, and adds them to `model`. Nodes in
 // `avoided_nodes` rank as suppressed. All renditions get one primary node, if one
 // has the reserve. If CPU is short, it uses the least loaded nodes. Returns false, with the channel
-// removed from `model`, unless three cabinets have a node with a disk.
+// removed from `model`, unless three cabinets have a node with a disk. `keeps_replicas` keeps the
+// slot too.
 [[nodiscard]] bool place_channel(LoadModel& model, pb::ChannelRecord& record,
-                                 const std::set<NodeId>& avoided_nodes = {});
+                                 const std::set<NodeId>& avoided_nodes = {},
+                                 bool keeps_replicas = false);
 
 // Lists the members in the zone of two replicas, unless that has all members.
 void update_same_zone_replicas(pb::Membership& membership, const LoadModel& model);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "control/channel_update.h"
 #include "core/playback.h"
 #include "core/stream_key.h"
 
@@ -46,6 +47,20 @@ void merge_policies(const pb::ChannelConfig& stored, const pb::ChannelConfig& ot
   merged.set_key_set_version(std::max(stored.key_set_version(), other.key_set_version()));
 }
 
+// Gives `merged` the later value of each setting.
+void merge_settings(const pb::ChannelConfig& stored, const pb::ChannelConfig& other, StoreEra era,
+                    pb::ChannelConfig& merged) {
+  for (const Setting setting : kSettings) {
+    const Stamp other_stamp = get_setting_stamp(other, setting);
+    const Stamp stored_stamp = correct_stamp(get_setting_stamp(stored, setting), other_stamp, era);
+    if (stored_stamp == other_stamp) continue;
+    copy_setting(stored_stamp > other_stamp ? stored : other, merged, setting);
+    const Stamp stamp = std::max(stored_stamp, other_stamp);
+    if (stamp != get_setting_stamp(merged, setting))
+      set_stamp(*find_or_add_stamp(merged, setting).mutable_stamp(), stamp);
+  }
+}
+
 }  // namespace
 
 void stamp_changes(const pb::ChannelRecord* previous, pb::ChannelConfig& config, Stamp now) {
@@ -54,7 +69,7 @@ void stamp_changes(const pb::ChannelRecord* previous, pb::ChannelConfig& config,
   const pb::ChannelConfig& replaced = record.config();
   const Stamp identity_stamp = get_identity_stamp(replaced);
   const Stamp key_stamp = get_key_stamp(replaced);
-  now = raise_stamp(now, std::max(identity_stamp, key_stamp));
+  now = raise_stamp(now, std::max({identity_stamp, key_stamp, get_last_setting_stamp(replaced)}));
 
   // A placement, or its abandonment, is never confirmed, and so must outrank no lost change.
   const bool is_established = replaced.initialized() || record.recovering();
@@ -66,6 +81,14 @@ void stamp_changes(const pb::ChannelRecord* previous, pb::ChannelConfig& config,
   set_stamp(*config.mutable_identity_stamp(),
             is_deletion || is_initialization ? now : identity_stamp);
   set_stamp(*config.mutable_key_stamp(), changes_key ? now : key_stamp);
+  if (is_deletion || (is_initialization && !is_established)) {
+    set_stamp(*config.mutable_settings_stamp(), now);
+  } else if (replaced.has_settings_stamp()) {
+    *config.mutable_settings_stamp() = replaced.settings_stamp();
+  }
+  for (pb::SettingStamp& entry : *config.mutable_setting_stamps()) {
+    if (!entry.has_stamp()) set_stamp(*entry.mutable_stamp(), now);
+  }
   config.set_min_next_generation(replaced.min_next_generation());
   config.set_first_id(config.id() == get_first_id(replaced) ? 0 : get_first_id(replaced));
   if (config.deleted()) return;
@@ -102,6 +125,11 @@ pb::ChannelConfig merge_records(pb::ChannelConfig stored, const pb::ChannelConfi
   pb::ChannelConfig merged = prefers_other ? other : stored;
   if (are_live && get_key_stamp(replaced) > get_key_stamp(merged))
     copy_stream_key(replaced, merged);
+  if (are_live) merge_settings(stored, other, era, merged);
+  // The next creation then outranks every update of the deleted channel.
+  if (merged.deleted() && get_last_setting_stamp(replaced) > get_last_setting_stamp(merged)) {
+    set_stamp(*merged.mutable_settings_stamp(), get_last_setting_stamp(replaced));
+  }
   if (is_same_channel) merged.set_end_count(std::max(stored.end_count(), other.end_count()));
   if (get_unused_generation(replaced) > get_unused_generation(merged)) {
     merged.set_min_next_generation(get_unused_generation(replaced));

@@ -482,8 +482,18 @@ std::optional<RepairStep> update_on_air(pb::ChannelRecord& record, const Channel
     return std::nullopt;
   }
   record.set_on_air(!record.on_air());
+  std::ignore = update_live(record, reports);
   std::ignore = update_frame_rate(record, reports);  // This saves a second write.
   return RepairStep{record.on_air() ? "budget_reserved" : "budget_released"};
+}
+
+std::optional<RepairStep> update_live(pb::ChannelRecord& record, const ChannelReports& reports) {
+  const ChannelActivity activity = get_channel_activity(record.config(), reports);
+  const auto is_active = [&](const NodeId& id) { return contains_node(activity.replica_ids, id); };
+  if (activity.is_on_air == record.live() || !has_quorum(record.config().membership(), is_active))
+    return std::nullopt;
+  record.set_live(activity.is_on_air);
+  return RepairStep{record.live() ? "channel_live" : "channel_off_air"};
 }
 
 std::optional<RepairStep> update_frame_rate(pb::ChannelRecord& record,

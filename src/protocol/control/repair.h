@@ -119,4 +119,8 @@ struct MembershipObservation {
 [[nodiscard]] std::optional<RepairStep> restore_takeover_bound(pb::ChannelRecord& record,
                                                                LoadModel& model);
 
+// Sets record.live, by which any controller lists the channels, once a quorum of replicas reports.
+[[nodiscard]] std::optional<RepairStep> update_live(pb::ChannelRecord& record,
+                                                    const ChannelReports& reports);
+
 }  // namespace vmesh::control

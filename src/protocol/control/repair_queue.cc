@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/channel_activity.h"
 #include "control/placement.h"
 #include "core/channel.h"
 #include "core/topology.h"
@@ -84,6 +85,7 @@ bool is_settled(const pb::ChannelRecord& record, const LoadModel& model,
                 const ChannelReports& reports) {
   const pb::ChannelConfig& config = record.config();
   if (!config.initialized() || record.on_air() != is_on_air(config, reports) ||
+      record.live() != get_channel_activity(config, reports).is_on_air ||
       !has_settled_replicas(config, model, reports)) {
     return false;
   }

@@ -201,6 +201,7 @@ bool RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& 
   if (!step) step = replace_full_standby(record, model, reports);
   if (!step) step = assign_retention(*record.mutable_config(), model);
   if (!step) step = update_on_air(record, reports, context_.get_time() - entry.update_time);
+  if (!step) step = update_live(record, reports);
   if (!step) step = update_frame_rate(record, reports);
   if (!step) step = clear_handovers(record, reports, context_.get_time() - entry.update_time);
   const Duration archive_retention =
@@ -208,13 +209,21 @@ bool RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& 
   if (!step && context_.get_time() - entry.update_time >= archive_retention) {
     step = expire_merge_archive(*record.mutable_config());
   }
-  if (!step && !config.archives().empty() && membership_age >= archive_retention) {
+  // After a change of the ladder, no lost replica can return with segments.
+  const bool has_recovery = !std::ranges::all_of(config.archives(), is_retired);
+  if (!step && !config.archives().empty() &&
+      membership_age >=
+          (has_recovery ? archive_retention : get_retention(config) + kArchiveMargin)) {
     record.mutable_config()->clear_archives();
     step = RepairStep{"archives_expired"};
   }
   if (!step) {
     step = release_archive_holder(*record.mutable_config(), reports,
                                   [this](const NodeId& node_id) { return is_leaving(node_id); });
+  }
+  if (!step && !record.on_air() && !is_on_air(config, reports) && can_change_ladder(record)) {
+    admin_.start_ladder_change(config.name());
+    return false;
   }
   if (!step) return is_settled(record, model, reports);
   state_.write_channel(record, *std::move(step));

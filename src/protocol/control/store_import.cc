@@ -19,13 +19,23 @@ namespace {
 constexpr double kMaxCores = 1e6;
 constexpr std::uint32_t kMaxGeneration = 9'000'000;  // Segment numbers stay below 2^53.
 
-bool has_valid_merges(const pb::ChannelConfig& config,
+bool has_valid_merges(const Ladder& ladder,
                       const google::protobuf::RepeatedPtrField<pb::Merge>& merges) {
   std::uint32_t previous_number = 0;
   return std::ranges::all_of(merges, [&](const pb::Merge& merge) {
-    return std::cmp_equal(merge.logs_size(), get_log_count(config)) &&
+    return merge.logs_size() == ladder.size() + 1 &&
            std::exchange(previous_number, merge.number()) < merge.number();
   });
+}
+
+bool has_valid_voters(const pb::ArchivedGeneration& archive) {
+  const std::vector<NodeId> voters = get_members(archive.voters());
+  const auto is_holder = [&](const NodeId& id) {
+    return contains_node(archive.membership().retiring_replicas(), id);
+  };
+  return !archive.has_voters() || (std::set(voters.begin(), voters.end()).size() == kReplicaCount &&
+                                   archive.voters().replicas_size() == kReplicaCount &&
+                                   std::ranges::all_of(voters, is_holder));
 }
 
 bool has_valid_archives(const pb::ChannelConfig& config) {
@@ -33,7 +43,10 @@ bool has_valid_archives(const pb::ChannelConfig& config) {
   std::set<std::uint32_t> generations;
   return std::ranges::all_of(config.archives(), [&](const pb::ArchivedGeneration& archive) {
     return ids.insert(archive.id()).second && generations.insert(archive.generation()).second &&
-           has_valid_merges(config, archive.merges()) &&
+           has_valid_merges(
+               archive.renditions().empty() ? config.renditions() : archive.renditions(),
+               archive.merges()) &&
+           is_valid_ladder(archive.renditions(), config.codec()) && has_valid_voters(archive) &&
            archive.generation() < config.generation() && get_members(archive.membership()).empty();
   });
 }
@@ -129,10 +142,10 @@ std::optional<Error> find_entry_error(const pb::ChannelConfig& config,
         std::pair(membership.same_zone_replicas_size() < std::ssize(get_members(membership)),
                   "same_zone_replicas"),
         std::pair(has_valid_survivors(membership), "survivors"),
-        std::pair(has_valid_merges(config, config.merges()), "merges"),
+        std::pair(has_valid_merges(config.renditions(), config.merges()), "merges"),
         std::pair(has_valid_archives(config), "archives"),
         std::pair(has_valid_revocations(config), "revocation_logs"),
-        std::pair(has_valid_settings(config), "renditions, codec or retention_ms")}) {
+        std::pair(has_valid_settings(config), "renditions, codec, retention_ms or settings")}) {
     if (!is_valid) return Error("bad_channel", "channel={} has invalid {}", config.name(), field);
   }
   for (const NodeId& node_id : get_role_nodes(config)) {

@@ -14,6 +14,15 @@ void set_member(std::set<Key>& set, const Key& key, bool is_member) {
   }
 }
 
+void set_member(StoreIndex::RecordsByName& records, const pb::ChannelRecord& record,
+                bool is_member) {
+  if (is_member) {
+    records[record.config().name()] = &record;
+  } else {
+    records.erase(record.config().name());
+  }
+}
+
 bool is_moving(const pb::ChannelConfig& config) {
   return !config.membership().retiring_replicas().empty() || !config.archives().empty() ||
          std::ranges::any_of(config.renditions(), &pb::RenditionConfig::has_handover);
@@ -43,6 +52,8 @@ void StoreIndex::update_channel(const StoreMirror::Entry<pb::ChannelRecord>& ent
     moving_ids_.erase(previous->second);
     ids_.erase(previous);
   }
+  set_member(live_channels_, entry.record, entry.record.live());
+  set_member(suspended_channels_, entry.record, config.suspended());
   if (config.deleted()) return;
   ids_[&entry] = id;
   Channel& channel = channels_[{get_shard(id), id}];

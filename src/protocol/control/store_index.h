@@ -24,6 +24,8 @@ class StoreIndex {
   };
   using Cursor = std::pair<std::size_t, ChannelId>;  // A shard, and the next id in it.
 
+  using RecordsByName = std::map<std::string, const pb::ChannelRecord*>;
+
   // Call each after the entry has changed.
   void update_node(const pb::NodeRecord& record);
   void update_channel(const StoreMirror::Entry<pb::ChannelRecord>& entry, MonotonicTime now);
@@ -36,6 +38,8 @@ class StoreIndex {
   // Returns null for an unknown or deleted channel.
   [[nodiscard]] const Channel* find_channel(ChannelId channel_id) const;
   [[nodiscard]] const std::set<ChannelId>& get_on_air_ids() const { return on_air_ids_; }
+  [[nodiscard]] const RecordsByName& get_live_channels() const { return live_channels_; }
+  [[nodiscard]] const RecordsByName& get_suspended_channels() const { return suspended_channels_; }
   // The channels with a handover, a retiring replica or an archive.
   [[nodiscard]] const std::set<ChannelId>& get_moving_ids() const { return moving_ids_; }
   // Returns up to `max_count` of this controller's channels from `cursor` on, and advances it. It
@@ -53,6 +57,8 @@ class StoreIndex {
   std::map<Cursor, Channel> channels_;
   std::unordered_map<const StoreMirror::Entry<pb::ChannelRecord>*, ChannelId> ids_;
   std::set<ChannelId> on_air_ids_;
+  RecordsByName live_channels_;
+  RecordsByName suspended_channels_;
   std::set<ChannelId> moving_ids_;
   std::set<ChannelId> changed_ids_;
 };

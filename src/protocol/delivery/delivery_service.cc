@@ -31,7 +31,22 @@ ViewerResponse create_initialization_response(const ViewerRequest& request) {
   return response;
 }
 
-// Returns the archive of a recovery or a merge that answers `request`, or null.
+// Returns the generation before a change of the ladder that has the name `rendition`, or null.
+const pb::ChannelConfig* find_retired_generation(const Directory& directory,
+                                                 const pb::ChannelConfig& config,
+                                                 const std::string& rendition) {
+  for (const pb::ArchivedGeneration& archive : config.archives()) {
+    const pb::ChannelConfig* retired =
+        archive.has_voters() ? directory.find_channel(archive.id()) : nullptr;
+    if (retired != nullptr &&
+        get_generation(parse_rendition_name(*retired, rendition).generation) == 0)
+      return retired;
+  }
+  return nullptr;
+}
+
+// Returns the archive of a recovery, a change of the ladder or a merge that answers `request`, or
+// null.
 const pb::ChannelConfig* find_archive(const Directory& directory, const pb::ChannelConfig& config,
                                       const ViewerRequest& request) {
   std::optional<MediaId> media_id;
@@ -40,6 +55,8 @@ const pb::ChannelConfig* find_archive(const Directory& directory, const pb::Chan
     const Sequence sequence = request.sequence.value_or(0);
     recovery_archive = directory.find_archive(config, sequence);
     media_id.emplace(sequence, request.part_index.value_or(MediaId::kWholeSegment));
+  } else {
+    recovery_archive = find_retired_generation(directory, config, request.rendition);
   }
   // The generation before a recovery may have had a merge.
   const pb::ChannelConfig& owner = recovery_archive != nullptr ? *recovery_archive : config;
@@ -175,6 +192,14 @@ void DeliveryService::dispatch_request(const ViewerRequest& request,
 
 void DeliveryService::serve_media(const ViewerRequest& request, const pb::ChannelConfig& config,
                                   MonotonicTime arrival_time) {
+  // The replicas of an outdated generation would confirm that the name does not exist.
+  if (has_later_generation(config, request.rendition)) {
+    streams_.get_stream(config, kSourceLog)
+        .demand_notices();  // They answer with the configuration.
+    return context_.emit(
+        create_error_response(request, kStatusUnavailable, "unavailable",
+                              "this node has not learned of that generation of the channel"));
+  }
   const pb::ChannelConfig* archive = find_archive(context_.get_directory(), config, request);
   if (archive == nullptr && !admit_stream(request, config)) {
     context_.emit(create_error_response(

@@ -44,6 +44,8 @@ std::optional<Error> find_refusal(const Hello& hello, Resolution resolution,
                  "rotate-key` prints a new URL",
                  hello.channel);
   }
+  if (config->suspended())
+    return Error("channel_suspended", "channel {} is suspended", hello.channel);
   return std::nullopt;
 }
 

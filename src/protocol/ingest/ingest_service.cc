@@ -98,9 +98,9 @@ void IngestService::handle_passphrase_request(const PassphraseRequest& request) 
 }
 
 void IngestService::resolve_channel(const Hello& hello, std::function<void(Resolution)> callback) {
-  // A key that the directory's entry rejects may be newer than that entry.
+  // A key that the directory's entry rejects may be newer than that entry, or a suspension over.
   const pb::ChannelConfig* config = context_.get_directory().find_channel(hello.channel);
-  if (config != nullptr && !has_credentials(hello, *config)) {
+  if (config != nullptr && (!has_credentials(hello, *config) || config->suspended())) {
     resolver_.confirm_channel(hello.channel, std::move(callback));
   } else {
     resolver_.resolve_channel(hello.channel, std::move(callback));
@@ -114,7 +114,7 @@ void IngestService::handle_disconnect(ConnectionId connection_id) {
 
 bool IngestService::may_write(ChannelId channel_id, const Hello& hello) const {
   const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
-  return config != nullptr && !config->membership().replicas().empty() &&
+  return config != nullptr && !config->membership().replicas().empty() && !config->suspended() &&
          has_credentials(hello, *config);
 }
 
@@ -137,7 +137,7 @@ void IngestService::handle_channel_change(ChannelId channel_id) {
   if (resender != resenders_.end() && !may_write(channel_id, resender->second.get_hello()))
     resender->second.finish();
   const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
-  if (config != nullptr && !config->membership().replicas().empty()) {
+  if (config != nullptr && is_valid_name(config->name())) {
     for (auto& [connection_id, session] : sessions_) {
       if (session->get_channel_id() != channel_id) continue;
       session->check_stream_key(*config);
@@ -145,7 +145,7 @@ void IngestService::handle_channel_change(ChannelId channel_id) {
     }
     return;
   }
-  finalizers_.erase(channel_id);
+  if (config == nullptr || config->membership().replicas().empty()) finalizers_.erase(channel_id);
   for (auto& [connection_id, session] : sessions_) {
     if (session->get_channel_id() != channel_id) continue;
     session->refuse(config == nullptr

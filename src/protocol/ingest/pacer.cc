@@ -46,7 +46,8 @@ std::size_t get_audio_packet_count(const pb::FrameState& previous, const pb::Fra
          (is_same_segment ? previous.media().segment_audio_packet_count() : 0);
 }
 
-// Returns how far the frame advances the channel's dates, with the gap before it.
+}  // namespace
+
 Duration get_frame_duration(const pb::FrameState& previous, const pb::FrameState& state) {
   if (!state.has_media()) return Duration(1s) / state.fps();
   const pb::MediaState& media = state.media();
@@ -57,8 +58,6 @@ Duration get_frame_duration(const pb::FrameState& previous, const pb::FrameState
   return date_step +
          from_seconds(static_cast<double>(media.end_time() - start_time) / codec::kTicksPerSecond);
 }
-
-}  // namespace
 
 Pacer::Pacer(Context& context, Timer& timer, const pb::FrameState& state, bool is_retry)
     : context_(context),

@@ -7,6 +7,11 @@
 
 namespace vmesh::ingest {
 
+// Returns how far the frame that turns `previous` into `state` advances the channel's dates, with
+// the gap before it.
+[[nodiscard]] Duration get_frame_duration(const pb::FrameState& previous,
+                                          const pb::FrameState& state);
+
 // Limits one publisher to real time and to kMaxBytesPerSecond. A publisher that has fallen behind
 // is limited only in bytes until it has caught up. The frame log carries the pacer's state, so a
 // new connection or session grants no new burst. A wrong wall clock only changes the burst.

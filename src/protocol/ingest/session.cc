@@ -99,7 +99,8 @@ void Session::handle_disconnect() {
 
 void Session::check_stream_key(const pb::ChannelConfig& config) {
   if (const auto refusal = find_refusal(hello_, Resolution::kFound, &config)) {
-    is_revoked_ = true;
+    revocation_cause_ = has_credentials(hello_, config) ? pb::SessionEnd::CAUSE_SUSPENDED
+                                                        : pb::SessionEnd::CAUSE_KEY_ROTATED;
     refuse(*refusal);
   }
 }
@@ -122,6 +123,7 @@ void Session::append_frame(std::string payload, std::int64_t unix_time_ms) {
     state = std::move(states.after);
   }
   get_pacer().add_frame(writer.get_state().frames(), state, payload.size());
+  input_meter_.add_frame(get_context(), writer.get_state().frames(), state, payload.size());
   record.mutable_frame()->set_payload(std::move(payload));
   const MonotonicTime now = get_context().get_time();
   const Duration interval = Duration(1s) / std::max(state.fps(), 1U);
@@ -163,7 +165,7 @@ pb::SessionEnd::Cause Session::get_end_cause() const {
   if (phase_ == Phase::kEnded)
     return is_end_implied_ ? pb::SessionEnd::CAUSE_DISCONNECTED : pb::SessionEnd::CAUSE_ENDED;
   if (phase_ == Phase::kStopped) return pb::SessionEnd::CAUSE_SILENT;
-  if (is_revoked_) return pb::SessionEnd::CAUSE_KEY_ROTATED;
+  if (revocation_cause_) return *revocation_cause_;
   return get_context().is_draining() ? pb::SessionEnd::CAUSE_INGEST_LOST
                                      : pb::SessionEnd::CAUSE_DISCONNECTED;
 }

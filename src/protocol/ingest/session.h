@@ -6,6 +6,7 @@
 #include "ingest/client_connection.h"
 #include "ingest/frame_log_owner.h"
 #include "ingest/hello.h"
+#include "ingest/input_meter.h"
 #include "ingest/pacer.h"
 #include "ingest/refusal_reporter.h"
 #include "runtime/channel_resolver.h"
@@ -50,7 +51,7 @@ class Session : public FrameLogOwner {
   [[nodiscard]] MonotonicTime get_frame_time() const { return frame_time_; }
   [[nodiscard]] std::uint64_t get_acknowledged_count() const { return acknowledged_count_; }
   // True once check_stream_key has failed, even if the connection was already closed.
-  [[nodiscard]] bool is_revoked() const { return is_revoked_; }
+  [[nodiscard]] bool is_revoked() const { return revocation_cause_.has_value(); }
   // True once the client has announced that only frames which it has buffered precede its END.
   [[nodiscard]] bool is_end_announced() const { return is_end_announced_; }
   // True once the client has reported that it would lose frames in a longer wait for READY.
@@ -107,7 +108,8 @@ class Session : public FrameLogOwner {
   MonotonicTime frame_time_;                 // Of the last frame, or of READY.
   MonotonicTime pause_time_ = kDistantPast;  // When the client was last seen paused.
   std::string refusal_code_;
-  bool is_revoked_ = false;
+  std::optional<pb::SessionEnd::Cause> revocation_cause_;
+  InputMeter input_meter_;
   bool is_end_announced_ = false;
   bool is_client_buffer_filling_ = false;
   bool is_end_implied_ = false;  // END had kImpliedEndBody.

@@ -340,7 +340,8 @@ void ChannelReplica::handle_writer_message(const NodeId& source, const pb::Messa
       send_due_status(/*has_notices=*/true);
     }
   } else if (body.has_lease_request() &&
-             !(body.lease_request().has_claim() && (must_end_session() || has_old_key)) &&
+             !(body.lease_request().has_claim() &&
+               (must_end_session() || has_old_key || config_.suspended())) &&
              !(message.log_number() == kFrameLog &&
                backfill_.is_ahead_of_full_quorum(config_.membership()))) {
     log.handle_lease_request(source, body.lease_request());
@@ -765,6 +766,7 @@ std::deque<SegmentKey> ChannelReplica::list_renamed_segments(const pb::Merge& me
 pb::ReplicaReport ChannelReplica::create_report() const {
   pb::ReplicaReport report;
   lifecycle_.fill_report(report);
+  report.set_retired(is_retired_generation(config_));
   // This report releases a retiring replica, and with it a copy of each archive.
   const bool waits_for_space = !config_.membership().retiring_replicas().empty();
   report.set_backfilled(is_active() && backfill_.is_complete(config_.membership()) &&
@@ -783,12 +785,13 @@ pb::ReplicaReport ChannelReplica::create_report() const {
   const ReplicaLog& log = *logs_[kFrameLog];
   const RecordLog& records = log.get_records();
   const pb::FrameState& state = records.get_state(records.get_tail().index).frames();
-  if (state.fps() != 0 && !(is_active() && log.get_lease().is_live())) {
+  if (state.fps() != 0 && (report.retired() || !(is_active() && log.get_lease().is_live()))) {
     report.mutable_last_session()->set_session_id(state.session_id());
     report.mutable_last_session()->set_next_frame_index(state.next_frame_index());
   }
   report.set_end_count(get_committed_end_count(logs_));
   report.set_on_air(state.open());
+  if (auto input = find_input_status(state)) *report.mutable_input() = *std::move(input);
   if (state.has_end()) *report.mutable_session_end() = state.end();
   for (const auto& entry : logs_) {
     report.set_audience(report.audience() + environment_.listener.get_audience(entry->get_id()));

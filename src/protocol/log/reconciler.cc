@@ -99,7 +99,7 @@ void Reconciler::send_request(const NodeId& peer) {
 
 // The archive of a merge starts from the disk of its first replica alone.
 bool Reconciler::has_intact_archive_source() const {
-  if (!is_merge_archive(config_)) return false;
+  if (!is_merge_archive(config_) || is_retired_generation(config_)) return false;
   const NodeId& source = config_.membership().replicas(0);
   return source == context_.get_node_id() ? intact_ : replies_.at(source).intact;
 }

@@ -250,6 +250,7 @@ std::int64_t ReplicaService::estimate_resumed_demand(const ChannelReplica& repli
     std::int64_t byte_count = 0;
     for (LogId log_id{archive.id(), kSourceLog}; const RenditionStore* store = find_store(log_id);
          ++log_id.number) {
+      if (log_id.number == get_log_count(config)) break;  // The archive has a longer ladder.
       byte_count += estimate_demand_bytes(config, log_id.number, store->get_live_edge());
     }
     demand_bytes = std::max(demand_bytes, byte_count);

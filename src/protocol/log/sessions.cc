@@ -27,6 +27,16 @@ std::optional<std::uint64_t> find_session_end(const pb::LogSummary& summary,
   return std::nullopt;
 }
 
+std::optional<pb::InputStatus> find_input_status(const pb::FrameState& state) {
+  if (!state.open() || state.next_frame_index() == 0 || !state.has_input()) return std::nullopt;
+  pb::InputStatus input = state.input();
+  const pb::MediaConfig& config = state.media().config();
+  if (!state.has_media() || config.has_video()) input.set_fps(static_cast<float>(state.fps()));
+  input.set_width(config.video().width());
+  input.set_height(config.video().height());
+  return input;
+}
+
 void end_segment(pb::FrameState& state) {
   if (state.segment_frame_count() == 0) return;
   state.set_next_sequence(state.next_sequence() + 1);
@@ -75,9 +85,9 @@ void begin_broadcast(pb::FrameState& state) {
 void time_out_session(pb::FrameState& state, pb::SessionEnd::Cause cause, std::int64_t unix_time_ms,
                       std::uint64_t epoch) {
   // A client that closed its connection, and did not resume, has most likely exited.
-  const bool adds_silence = cause == pb::SessionEnd::CAUSE_DISCONNECTED ||
-                            cause == pb::SessionEnd::CAUSE_KEY_ROTATED ||
-                            state.media().segment_audio_packet_count() == 0;
+  const bool adds_silence =
+      cause == pb::SessionEnd::CAUSE_DISCONNECTED || cause == pb::SessionEnd::CAUSE_KEY_ROTATED ||
+      cause == pb::SessionEnd::CAUSE_SUSPENDED || state.media().segment_audio_packet_count() == 0;
   end_session(state, cause, unix_time_ms);
   state.set_timeout_epoch(epoch);
   if (state.has_media()) state.mutable_media()->set_ends_audio(adds_silence);

@@ -24,6 +24,9 @@ inline constexpr Duration kContinuationTimeout = 30s;
   return state.has_takeover() ? state.takeover().main_session_id() : state.session_id();
 }
 
+// Returns nothing unless a session is open, and has a frame.
+[[nodiscard]] std::optional<pb::InputStatus> find_input_status(const pb::FrameState& state);
+
 // Completes the segment in progress, if it has a frame.
 void end_segment(pb::FrameState& state);
 

@@ -6,17 +6,21 @@
 #include <set>
 #include <vector>
 
+#include "control/channel_json.h"
 #include "core/cause.h"
 #include "core/channel.h"
 #include "core/rendition_names.h"
 #include "core/session_end.h"
 #include "delivery/serving/variants.h"
+#include "log/sessions.h"
 #include "node/channel_diagnosis.h"
 
 namespace vmesh::node {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+constexpr Duration kLastReplicaTimeout = 120ms;
 
 Json describe_rendition(const pb::ChannelConfig& config, LogNumber number, const LogView& view,
                         bool is_session_open) {
@@ -124,6 +128,16 @@ Json describe_epoch_changes(const pb::ChannelConfig& config, const Replies& repl
 
 }  // namespace
 
+bool has_enough_replies(const pb::ChannelConfig& config, const Replies& replies, Duration age) {
+  const auto has_replied = [&](const NodeId& node_id) { return replies.contains(node_id); };
+  // Beside a replica that has just restarted, the last reply decides whether there is a quorum.
+  const auto is_active = [&](const NodeId& node_id) {
+    return has_replied(node_id) && replies.at(node_id).active();
+  };
+  return std::ranges::all_of(get_members(config.membership()), has_replied) ||
+         (age >= kLastReplicaTimeout && has_quorum(config.membership(), is_active));
+}
+
 std::string format_channel_status(const pb::ChannelConfig& config, const Replies& replies,
                                   bool controller_answers) {
   const LogView frames = merge_statuses(config, replies, kFrameLog);
@@ -151,6 +165,9 @@ std::string format_channel_status(const pb::ChannelConfig& config, const Replies
                                              : Json{{"state", "unreachable"}};
   }
   channel.update(diagnose_channel(config, replies));
+  const std::optional<pb::InputStatus> input = log::find_input_status(state);
+  channel["input"] = input ? Json(control::describe_input(*input)) : Json();
+  channel.update(Json(control::describe_settings(config)));
   channel["ingest_role"] =
       !on_air ? Json() : Json(tail.state().frames().takeover().is_backup() ? "backup" : "main");
   channel["waiting_ingest"] = list_waiting_publishers(replies);

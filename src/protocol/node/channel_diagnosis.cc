@@ -9,6 +9,7 @@
 #include "core/channel.h"
 #include "core/error.h"
 #include "core/time.h"
+#include "log/sessions.h"
 
 namespace vmesh::node {
 namespace {
@@ -16,6 +17,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr Duration kMaxFrameAge = 2s;
+constexpr Duration kMaxInputLag = 3s;
 constexpr Sequence kMaxSegmentLag = 1;
 constexpr std::uint32_t kMaxReplacementCount = 2;
 
@@ -25,7 +27,7 @@ class Diagnosis {
   Diagnosis(const pb::ChannelConfig& config, const Replies& replies)
       : config_(config), replies_(replies), frames_(merge_statuses(config, replies, kFrameLog)) {
     if (!check_replicas()) return;  // Without a quorum, every lease is vacant as a consequence.
-    check_ingest();
+    if (!config.suspended()) check_ingest();
     check_publishers();
     for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
       check_rendition(number);
@@ -33,6 +35,7 @@ class Diagnosis {
   }
 
   [[nodiscard]] std::string_view get_state() const {
+    if (config_.suspended()) return "suspended";
     if (worst_impact_ >= kShed) return kImpactNames.at(worst_impact_);
     const pb::FrameState& state = frames_.latest->tail().state().frames();
     return state.open() ? "live" : state.broadcast().ended() ? "ended" : "off_air";
@@ -130,6 +133,13 @@ class Diagnosis {
   void check_ingest() {
     const pb::LogSummary& tail = frames_.latest->tail();
     if (!tail.state().frames().open()) return;
+    const std::optional<pb::InputStatus> input = log::find_input_status(tail.state().frames());
+    if (input && std::chrono::milliseconds(input->lag_ms()) >= kMaxInputLag) {
+      add_problem(kDegraded, Error("input_lagging",
+                                   "the input at {} is {:.1f} s behind real time: the "
+                                   "broadcaster's encoder or uplink is too slow",
+                                   tail.epoch_start().holder(), input->lag_ms() / 1000.0));
+    }
     Duration frame_age = Duration::max();
     for (const auto& [node_id, reply] : replies_) {
       if (!reply.active()) continue;

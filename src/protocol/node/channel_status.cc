@@ -2,19 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "control/channel_update.h"
 #include "core/channel.h"
 #include "core/error_json.h"
 #include "log/candidate.h"
 #include "node/channel_description.h"
 
 namespace vmesh::node {
-namespace {
-
-constexpr Duration kResendInterval = 100ms;
-constexpr Duration kLastReplicaTimeout = 120ms;
-constexpr Duration kQuorumTimeout = 900ms;
-
-}  // namespace
 
 void ChannelStatusService::handle_request(const ChannelStatusRequest& request) {
   agent_.resolve_channel(request.channel, [this, request](Resolution resolution) {
@@ -56,28 +50,23 @@ bool ChannelStatusService::try_answer_query(std::uint64_t token, Query& query) {
     respond_with_error(query.request_id, 404, "unknown_channel", "the channel was deleted");
     return true;
   }
-  if (config->membership().replicas().empty()) {  // Its id now names an archived generation.
+  if (!is_valid_name(config->name())) {  // Its id now names an archived generation.
     respond_with_error(query.request_id, 503, "unavailable",
                        "the channel continues in a new generation");
     return true;
   }
   const Duration age = context_.get_time() - query.start_time;
-  const auto has_replied = [&](const NodeId& node_id) { return query.replies.contains(node_id); };
-  // Beside a replica that has just restarted, the last reply decides whether there is a quorum.
-  const auto is_active = [&](const NodeId& node_id) {
-    return has_replied(node_id) && query.replies.at(node_id).active();
-  };
   // One replica's view is shown only if it is not this node's own, which may be the one cut off.
   const bool has_remote_reply = query.replies.size() > query.replies.count(context_.get_node_id());
-  if (std::ranges::all_of(get_members(config->membership()), has_replied) ||
-      (age >= kLastReplicaTimeout && has_quorum(config->membership(), is_active)) ||
-      (age >= kQuorumTimeout && has_remote_reply)) {
+  if (has_enough_replies(*config, query.replies, age) ||
+      (age >= kStatusQuorumTimeout && has_remote_reply)) {
     context_.emit(
         AdminResponse{query.request_id, 200,
-                      format_channel_status(*config, query.replies, agent_.has_controller())});
+                      format_channel_status(*config, query.replies, agent_.has_controller()),
+                      control::compute_etag(*config)});
     return true;
   }
-  if (age >= kQuorumTimeout) {
+  if (age >= kStatusQuorumTimeout) {
     respond_with_error(
         query.request_id, 503, "unavailable",
         fmt::format("channel {} is stalled, or this node is cut off: no remote node of "
@@ -85,7 +74,7 @@ bool ChannelStatusService::try_answer_query(std::uint64_t token, Query& query) {
                     config->name(), fmt::join(config->membership().replicas(), ",")));
     return true;
   }
-  if (query.send_throttle.try_acquire(context_.get_time(), kResendInterval)) {
+  if (query.send_throttle.try_acquire(context_.get_time(), kStatusResendInterval)) {
     pb::LogMessage body;
     body.mutable_status_request()->set_token(token);
     log::send_to_replicas(context_, {query.channel_id, kFrameLog}, body);

@@ -6,6 +6,8 @@
 namespace vmesh::node {
 
 LogView merge_statuses(const pb::ChannelConfig& config, const Replies& replies, LogNumber number) {
+  if (replies.empty())
+    return {&pb::LogStatus::default_instance(), &pb::LiveEdge::default_instance()};
   LogView view;
   for (const auto& [node_id, reply] : replies) {
     const pb::LogStatus& status = reply.logs(static_cast<int>(number));

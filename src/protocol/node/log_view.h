@@ -18,7 +18,7 @@ struct LogView {
   std::uint64_t audience = 0;
 };
 
-// Requires at least one reply.
+// Without replies, the log is empty.
 [[nodiscard]] LogView merge_statuses(const pb::ChannelConfig& config, const Replies& replies,
                                      LogNumber number);
 

@@ -38,7 +38,21 @@ void add_archive_holders(const pb::ChannelConfig& config, const pb::ArchivedGene
   add_holders(list_assigned_nodes(config.membership()));
 }
 
-// Has no members, candidates or stream key, so nothing can write its logs.
+// The voters keep their membership's number, so they vote without a pause. They also transcode.
+void add_archive_voters(const pb::ArchivedGeneration& archive, pb::ChannelConfig& config) {
+  pb::Membership membership = archive.voters();
+  membership.clear_retiring_replicas();
+  for (const NodeId& node_id : config.membership().retiring_replicas()) {
+    if (!is_member(membership, node_id)) membership.add_retiring_replicas(node_id);
+  }
+  for (pb::RenditionConfig& rendition : *config.mutable_renditions())
+    *rendition.mutable_candidates() = membership.replicas();
+  *config.mutable_membership() = std::move(membership);
+  config.set_end_count(archive.end_count());
+}
+
+// Has no stream key. Without voters, it has no members or candidates, so nothing can write its
+// logs.
 pb::ChannelConfig create_archive_config(const pb::ChannelConfig& config,
                                         const pb::ArchivedGeneration& archive) {
   pb::ChannelConfig result;
@@ -50,15 +64,19 @@ pb::ChannelConfig create_archive_config(const pb::ChannelConfig& config,
   *result.mutable_merges() = archive.merges();
   result.set_initialized(true);
   result.set_codec(config.codec());
-  result.set_low_latency(config.low_latency());
+  result.set_divergent(config.divergent());
+  result.set_priority(config.priority());
+  const bool has_ladder = !archive.renditions().empty();
+  result.set_low_latency(has_ladder ? archive.low_latency() : config.low_latency());
   const bool is_extended =
       std::chrono::milliseconds(archive.retention_ms()) > get_retention(config);
   result.set_retention_ms(is_extended ? archive.retention_ms() : config.retention_ms());
   result.set_slot(config.slot());
   *result.mutable_membership() = archive.membership();
   add_archive_holders(config, archive, *result.mutable_membership());
-  *result.mutable_renditions() = config.renditions();
+  *result.mutable_renditions() = has_ladder ? archive.renditions() : config.renditions();
   for (pb::RenditionConfig& rendition : *result.mutable_renditions()) rendition.clear_candidates();
+  if (archive.has_voters()) add_archive_voters(archive, result);
   return result;
 }
 

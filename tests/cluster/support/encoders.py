@@ -29,7 +29,8 @@ def run_ffmpeg(vmesh, clip_path):
     """A function that starts to copy the clip in real time. The vmesh fixture stops the process."""
 
     def start(*options, input_options=()):
-        command = ["ffmpeg", "-nostdin", "-v", "error", "-re", *input_options, "-i", clip_path]
+        pace = () if "-readrate" in input_options else ("-re",)
+        command = ["ffmpeg", "-nostdin", "-v", "error", *pace, *input_options, "-i", clip_path]
         pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         vmesh.children.append(subprocess.Popen([*command, "-c", "copy", *options], **pipes))
         return vmesh.children[-1]

@@ -18,14 +18,16 @@ class Response(NamedTuple):
     body: bytes = b""
 
 
-def fetch_url(url, method="GET", body=None, timeout_s=5, redirect_limit=4, context=None):
+def fetch_url(
+    url, method="GET", body=None, timeout_s=5, redirect_limit=4, context=None, headers=None
+):
     parts = urlsplit(url)
     connection = http.client.HTTPConnection(parts.netloc, timeout=timeout_s)
     if parts.scheme == "https":
         connection = http.client.HTTPSConnection(parts.netloc, timeout=timeout_s, context=context)
     try:
         with contextlib.closing(connection):
-            connection.request(method, url.split(parts.netloc, 1)[1], body)
+            connection.request(method, url.split(parts.netloc, 1)[1], body, headers or {})
             response = connection.getresponse()
             result = Response(response.status, response.headers, response.read())
     except (OSError, http.client.HTTPException):
