@@ -88,7 +88,9 @@ TEST_F(PlaylistNamesTest, RecreatedChannelReusesNoPlaylistUrl) {
     EXPECT_EQ(network.get_playlist(kEdge, {}, old_name).status, 410);
     EXPECT_EQ(network.get_segment(kEdge, get_first_sequence(network.config), old_name).status, 404);
   }
-  EXPECT_EQ(network.get_playlist(kEdge, {}, "720p.8000004294967297").status, 404);
+  EXPECT_EQ(network.get_playlist(kEdge, {}, "720p.8000000000000002").status, 404);
+  // The node may have missed a change of the ladder. The suffix is 2^32 above that of `name`.
+  EXPECT_EQ(network.get_playlist(kEdge, {}, "720p.8000004294967297").status, 503);
 }
 
 TEST_F(PlaylistNamesTest, EndedPlaylistPassesTheReadBarrier) {

@@ -55,10 +55,10 @@ void Auditor::observe_effect(NodeHost& node, const Effect& effect) {
             if (event.name == "lease_acquired") observe_lease(node, event);
           },
           [&](const StartEncoder& start) {
-            const std::string& name = start.parameters.channel;
+            const std::string name(get_base_name(start.parameters.channel));
+            const LogNumber number = get_log_id({name, start.parameters.rendition}).number;
             encoder_logs_[{node.get_address(), start.encoder_id}] = {
-                channel_ids_[name],
-                get_log_id({name.substr(0, name.find('@')), start.parameters.rendition}).number};
+                channel_ids_[{node.get_address(), name, number}], number};
           },
           [&](const RunEncoder& run) {
             const LogAudit& log = logs_[encoder_logs_.at({node.get_address(), run.encoder_id})];
@@ -70,7 +70,8 @@ void Auditor::observe_effect(NodeHost& node, const Effect& effect) {
 }
 
 void Auditor::observe_lease(NodeHost& node, const Event& event) {
-  channel_ids_[event.channel] = event.log_id.channel_id;
+  channel_ids_[{node.get_address(), std::string(get_base_name(event.channel)),
+                event.log_id.number}] = event.log_id.channel_id;
   const NodeHost* previous_holder = find_holder(event.log_id);
   LogAudit& log = logs_[event.log_id];
   require(log.holders.try_emplace(event.epoch, &node).second, "P11",

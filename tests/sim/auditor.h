@@ -64,7 +64,8 @@ class Auditor : public NodeObserver, public DurabilityOracle {
   [[nodiscard]] const pb::ChannelConfig* find_channel(ChannelId channel_id) const;
 
   const Cluster* cluster_ = nullptr;
-  std::map<std::string, ChannelId> channel_ids_;  // By name. Includes the archives of merges.
+  // Of the last lease of a node, channel name and log. Two generations can overlap.
+  std::map<std::tuple<Address, std::string, LogNumber>, ChannelId> channel_ids_;
   History* history_ = nullptr;
   FanInAudit fan_in_;
   std::map<LogId, LogAudit> logs_;

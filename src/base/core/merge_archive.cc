@@ -74,7 +74,7 @@ pb::ChannelConfig create_merge_archive_config(const pb::ChannelConfig& config,
 }
 
 bool is_merge_archive(const pb::ChannelConfig& config) {
-  return config.name().find('@') != std::string::npos && !config.membership().replicas().empty();
+  return config.name().find('@') != std::string::npos && config.end_count() != 0;
 }
 
 bool is_retired_generation(const pb::ChannelConfig& config) {

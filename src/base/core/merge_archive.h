@@ -24,10 +24,9 @@ namespace vmesh {
 [[nodiscard]] pb::ChannelConfig create_merge_archive_config(const pb::ChannelConfig& config,
                                                             const pb::Merge& merge);
 
-// True for an archive whose replicas vote, to end its playlists: a merge's, or a retired
-// generation.
+// True for an archive that ends its playlists, and serves them: a merge's, or a retired generation.
 [[nodiscard]] bool is_merge_archive(const pb::ChannelConfig& config);
-// True for the archive of a generation that a change of the ladder ended, while it has voters.
+// True for the archive of a generation that a change of the ladder ended.
 [[nodiscard]] bool is_retired_generation(const pb::ChannelConfig& config);
 
 // Returns the archive that has `media_id` of `generation`, or its playlist if `media_id` is unset.

@@ -35,13 +35,8 @@ void replace_holder(pb::ChannelConfig& config, const NodeId& holder) {
 std::optional<RepairStep> release_archive_holder(
     pb::ChannelConfig& config, const ChannelReports& reports,
     const std::function<bool(const NodeId&)>& is_leaving) {
-  for (pb::ArchivedGeneration& archive : *config.mutable_archives()) {
+  for (const pb::ArchivedGeneration& archive : config.archives()) {
     for (const NodeId& holder : archive.membership().retiring_replicas()) {
-      // Only a holder without a vote proves its copies. The playlists end with the votes.
-      if (archive.has_voters() && is_leaving(holder)) {
-        archive.clear_voters();
-        return RepairStep{"archive_voters_released", "node=" + holder};
-      }
       if (!is_leaving(holder) || !is_copied(config, reports, holder)) continue;
       RepairStep step{"archive_holder_released", "node=" + holder};
       replace_holder(config, NodeId(holder));  // It erases the element that `holder` refers to.

@@ -226,6 +226,7 @@ bool ChannelCreator::finish_retirement(AdminOperation& operation, pb::ChannelRec
       *archive.mutable_sessions() = status.logs(kFrameLog).tail().epoch_start().closed_sessions();
       if (get_report(node_id).has_last_session())
         *archive.add_sessions() = get_report(node_id).last_session();
+      archive.clear_voters();
       if (archive.sessions().empty()) archives.RemoveLast();
       return true;
     }
@@ -235,11 +236,13 @@ bool ChannelCreator::finish_retirement(AdminOperation& operation, pb::ChannelRec
     operation.query_replicas(context_, archive.id(), archive.voters());
     return false;
   }
-  // The voters have failed, so the archive keeps what a recovery would.
+  // The voters have failed, so the archive becomes a recovery's.
   for (const NodeId& node_id : archive.voters().replicas()) {
     if (get_report(node_id).has_last_session())
       *archive.add_sessions() = get_report(node_id).last_session();
   }
+  archive.clear_voters();
+  archive.clear_end_count();
   return true;
 }
 

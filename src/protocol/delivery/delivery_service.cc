@@ -37,7 +37,7 @@ const pb::ChannelConfig* find_retired_generation(const Directory& directory,
                                                  const std::string& rendition) {
   for (const pb::ArchivedGeneration& archive : config.archives()) {
     const pb::ChannelConfig* retired =
-        archive.has_voters() ? directory.find_channel(archive.id()) : nullptr;
+        archive.end_count() != 0 ? directory.find_channel(archive.id()) : nullptr;
     if (retired != nullptr &&
         get_generation(parse_rendition_name(*retired, rendition).generation) == 0)
       return retired;

@@ -148,7 +148,7 @@ void IngestService::handle_channel_change(ChannelId channel_id) {
   if (config == nullptr || config->membership().replicas().empty()) finalizers_.erase(channel_id);
   for (auto& [connection_id, session] : sessions_) {
     if (session->get_channel_id() != channel_id) continue;
-    session->refuse(config == nullptr
+    session->refuse(context_.get_directory().find_channel(session->get_hello().channel) == nullptr
                         ? Error("unknown_channel", "the channel was deleted")
                         : Error("unavailable", "the channel continues in a new generation"));
     session->finish();

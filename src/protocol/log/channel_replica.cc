@@ -267,7 +267,12 @@ const RenditionStore* ChannelReplica::find_ended_archive_store(LogNumber number)
     return nullptr;
   }
   const RenditionStore& store = logs_[number]->get_store();
-  return store.get_live_edge().broadcast().ended() ? &store : nullptr;
+  // A retired generation may have had earlier broadcasts, whose ends are not final.
+  const pb::LogState& state =
+      logs_[number]->get_records().get_state(logs_[number]->get_applied_index());
+  const bool is_last = !is_retired_generation(config_) ||
+                       state.checkpoint().broadcast().end_count() >= config_.end_count();
+  return store.get_live_edge().broadcast().ended() && is_last ? &store : nullptr;
 }
 
 bool ChannelReplica::is_incomplete_copy() const {

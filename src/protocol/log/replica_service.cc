@@ -441,7 +441,9 @@ std::vector<SegmentPointer> ReplicaService::list_open_parts(LogId log_id) const 
 
 const pb::Incarnations& ReplicaService::get_incarnations(ChannelId channel_id) const {
   const ChannelReplica* replica = find_replica(channel_id);
-  return replica == nullptr ? pb::Incarnations::default_instance() : replica->get_incarnations();
+  // Without replicas no incarnation is renewed, and a final live edge needs none.
+  return replica == nullptr || replica->is_recovery_archive() ? pb::Incarnations::default_instance()
+                                                              : replica->get_incarnations();
 }
 
 void ReplicaService::read_segment(SegmentKey key,

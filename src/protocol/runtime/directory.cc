@@ -48,7 +48,6 @@ void add_archive_voters(const pb::ArchivedGeneration& archive, pb::ChannelConfig
   for (pb::RenditionConfig& rendition : *config.mutable_renditions())
     *rendition.mutable_candidates() = membership.replicas();
   *config.mutable_membership() = std::move(membership);
-  config.set_end_count(archive.end_count());
 }
 
 // Has no stream key. Without voters, it has no members or candidates, so nothing can write its
@@ -64,6 +63,7 @@ pb::ChannelConfig create_archive_config(const pb::ChannelConfig& config,
   *result.mutable_merges() = archive.merges();
   result.set_initialized(true);
   result.set_codec(config.codec());
+  result.set_end_count(archive.end_count());
   result.set_divergent(config.divergent());
   result.set_priority(config.priority());
   const bool has_ladder = !archive.renditions().empty();
