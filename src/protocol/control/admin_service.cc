@@ -205,7 +205,8 @@ std::optional<AdminReply> AdminService::advance_until_synced(AdminOperation& ope
     // Replicas grant leases without a controller, so every quorum needs one that refuses the key.
     std::optional<pb::Membership> membership;
     // A segment names the policy version that any replica of its quorum has.
-    if (operation.request.kind == Kind::kRotateKey || operation.request.kind == Kind::kRevokeViewers || operation.needs_quorum)
+    if (operation.request.kind == Kind::kRotateKey ||
+        operation.request.kind == Kind::kRevokeViewers || operation.needs_quorum)
       membership = entries->channels(0).membership();
     if (operation.request.kind == Kind::kDeleteChannel && operation.target) {
       membership = operation.target->config().membership();  // A tombstone has none.
@@ -227,7 +228,7 @@ std::optional<AdminReply> AdminService::advance_until_synced(AdminOperation& ope
         503, Error("unavailable",
                    "etcd has the revocation, but two replicas of channel={} did not save it, so a "
                    "node without a controller may still serve the viewer; repeat the request",
-operation.request.channel));
+                   operation.request.channel));
   }
   if (!operation.sync->lacks_cabinets() && operation.needs_quorum) {
     return create_error_reply(

@@ -38,7 +38,7 @@ void StoreVerifier::update_verification() {
   }
   if (!mirror.is_fresh() || (check_ && !mirror.has_passed(check_->barrier))) return;
   if (check_ && is_store_behind(*check_)) return start_era(check_->version);
-  check_ = {state_.get_monitor().get_highest_version(), std::exchange(missing_node_id_, {}),
+  check_ = {state_.get_monitor().get_highest_version(), std::exchange(missing_node_, {}),
             mirror.get_next_barrier()};
   if (is_store_behind(*check_)) return;
   check_.reset();
@@ -55,7 +55,8 @@ void StoreVerifier::update_verification() {
 bool StoreVerifier::is_store_behind(const Check& check) const {
   const StoreMirror& mirror = state_.get_mirror();
   return check.version > mirror.get_version() ||
-         (!check.node_id.empty() && mirror.find_node(check.node_id) == nullptr);
+         (!check.node.id.empty() && check.node.era == mirror.get_era() &&
+          mirror.find_node(check.node.id) == nullptr);
 }
 
 // The settings survive the loss of the data, and each controller in them stands for a cabinet.

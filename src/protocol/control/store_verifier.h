@@ -30,7 +30,9 @@ class StoreVerifier {
   // An operator's decision that the nodes which are not heard are lost, or do not exist.
   void accept_store();
   // `node_id` has read its own record in the store's era, and the mirror lacks that record.
-  void report_missing_node(const NodeId& node_id) { missing_node_id_ = node_id; }
+  void report_missing_node(const NodeId& node_id) {
+    missing_node_ = {node_id, state_.get_mirror().get_era()};
+  }
   // Returns true if the store's era is above that of `version`, which a backup has. Otherwise
   // starts such an era, in which the nodes of the backup's cluster upload when they return.
   [[nodiscard]] bool ensure_era_above(Version version);
@@ -40,9 +42,14 @@ class StoreVerifier {
 
  private:
   // The store must have `version`, and `node_id` unless it is empty, once `barrier` has passed.
+  // A later era makes every node upload its record, so it is then no evidence.
+  struct MissingNode {
+    NodeId id;
+    StoreEra era = 0;
+  };
   struct Check {
     Version version = 0;
-    NodeId node_id;
+    MissingNode node;
     std::uint64_t barrier = 0;
   };
 
@@ -64,7 +71,7 @@ class StoreVerifier {
   bool has_found_rollback_ = false;
   bool is_majority_waived_ = false;
   bool has_reported_fence_ = false;
-  NodeId missing_node_id_;
+  MissingNode missing_node_;
   bool is_bootstrapping_ = true;
   std::optional<MonotonicTime> bootstrap_deadline_;
 };

@@ -483,11 +483,23 @@ void ChannelReplica::run_periodic_work() {
   if (lifecycle_.is_former() || !is_active()) return;
   for (LogNumber number = kSourceLog; number < logs_.size(); ++number) supervise_primary(number);
   trim_frames();
+  if (is_retired_generation(config_)) persist_retirement();
   track_session();
   delay_tracker_.observe_logs();
   backfill_.handle_tick();
   needs_initial_backfill_ = needs_initial_backfill_ && is_backfilling();
   is_idle_ = can_idle();
+}
+
+// A restart forgets the commit index, and no later record or vote will prove the last commit.
+void ChannelReplica::persist_retirement() {
+  const auto is_trimmed = [](const auto& log) { return log->get_records().get_records().empty(); };
+  if (retirement_entry_number_ != 0 || get_committed_end_count(logs_) < config_.end_count() ||
+      !std::all_of(logs_.begin() + kSourceLog, logs_.end(), is_trimmed)) {
+    return;
+  }
+  write_snapshot();
+  retirement_entry_number_ = environment_.wal.get_last_entry_number();
 }
 
 bool ChannelReplica::is_recovering() const {
@@ -794,7 +806,10 @@ pb::ReplicaReport ChannelReplica::create_report() const {
     report.mutable_last_session()->set_session_id(state.session_id());
     report.mutable_last_session()->set_next_frame_index(state.next_frame_index());
   }
-  report.set_end_count(get_committed_end_count(logs_));
+  if (!report.retired() ||
+      (retirement_entry_number_ != 0 && environment_.wal.is_synced(retirement_entry_number_))) {
+    report.set_end_count(get_committed_end_count(logs_));
+  }
   report.set_on_air(state.open());
   if (auto input = find_input_status(state)) *report.mutable_input() = *std::move(input);
   if (state.has_end()) *report.mutable_session_end() = state.end();

@@ -109,6 +109,7 @@ class ChannelReplica {
   // Returns the nodes other than the writer that apply the commit rule to log `number`.
   [[nodiscard]] Learners get_learners(LogNumber number) const;
   void trim_frames();
+  void persist_retirement();
   void track_session();
   [[nodiscard]] bool can_idle() const;
   // True if this replica is on air, and needs no records or segments from its peers.
@@ -136,6 +137,7 @@ class ChannelReplica {
   Position tracked_tail_;  // Of the frame log, at the last track_session.
   // A peer's tail of the frame log, while the lease is vacant both there and here.
   std::optional<Position> vacant_peer_tail_;
+  std::uint64_t retirement_entry_number_ = 0;  // Of the snapshot of a retired generation's end.
   std::uint32_t claimed_end_count_ = 0;  // ChannelConfig.end_count at a new publisher's last claim.
   MonotonicTime status_time_ = kDistantPast;         // Of the last one to the peers.
   Duration status_interval_{};                       // What that one stated.
