@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures the control plane's idle CPU time, and the latency of channel creations.
+"""Measures the control plane's idle CPU time, and the latency of channel requests.
 
 Controllers, etcd and `--nodes-per-cabinet` nodes of each cabinet are real. vmesh-stand-ins adds
 the other nodes, which hold the `--channels` that exist beforehand. The real nodes are stopped
@@ -17,6 +17,7 @@ import os
 import resource
 import signal
 import ssl
+import statistics
 import subprocess
 import sys
 import time
@@ -36,6 +37,7 @@ REFERENCE_NETWORK = {
     "topology": {"mtu": 1500, "rtt_ms": 30, "jitter_ms": 10, "loss_pct": 1, "loss_burst_ms": 0},
 }
 PRELOAD_CONCURRENCY = 128
+REQUEST_REPEAT_COUNT = 9
 MAX_STAND_INS_PER_PROCESS = 600
 WAIT_TIMEOUT_S = 180
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
@@ -139,6 +141,46 @@ async def create_at_rate(client: AdminClient, prefix: str, rate: float, duration
     }
 
 
+async def time_requests(cluster: LocalCluster, client: AdminClient, prefix: str) -> Any:
+    """Returns the median and highest latency in ms of each request and command, one at a time."""
+    latencies_ms: dict[str, list[float]] = collections.defaultdict(list)
+    for index in range(REQUEST_REPEAT_COUNT):
+        name = f"{prefix}{index}"
+        path = f"/v1/channels/{name}"
+        ladder = [{"name": "540p", "bitrate_bps": 2_000_000}]
+        requests: dict[str, tuple[str, str, Any]] = {
+            "create": ("POST", "/v1/channels", {"channel": name}),
+            "update": ("PATCH", path, {"priority": "high"}),
+            "suspend": ("PATCH", path, {"suspended": True}),
+            "get": ("GET", path, None),
+            "change_ladder": ("PATCH", path, {"ladder": ladder}),
+            "list_100": ("GET", "/v1/channels?limit=100", None),
+            "list_1000": ("GET", "/v1/channels?limit=1000", None),
+            "list_live": ("GET", "/v1/channels?limit=100&state=live", None),
+        }
+        for label, (method, target, body) in requests.items():
+            start_time = time.monotonic()
+            text = "" if body is None else json.dumps(body)
+            status, reply = await client.send_request(index, method, target, text)
+            if status == 200:
+                latencies_ms[label].append(1000 * (time.monotonic() - start_time))
+            else:
+                print(f"{label}: status={status}: {reply}", file=sys.stderr)
+        for command in (
+            ["create", f"{name}-cli"],
+            ["update", f"{name}-cli", "--priority", "low"],
+            ["show", f"{name}-cli"],
+            ["list", "--limit", "100"],
+        ):
+            start_time = time.monotonic()
+            cluster.run_command("channel", *command)
+            latencies_ms[f"command_{command[0]}"].append(1000 * (time.monotonic() - start_time))
+    return {
+        label: [round(statistics.median(values), 1), round(max(values), 1)]
+        for label, values in latencies_ms.items()
+    }
+
+
 async def run_phases(cluster: LocalCluster, options: argparse.Namespace) -> None:
     processes = list_processes(cluster)
     hosts = [process["host"] for process in processes if process["role"] == "controller"]
@@ -164,6 +206,8 @@ async def run_phases(cluster: LocalCluster, options: argparse.Namespace) -> None
             links.apply_settings()
         for index in range(options.rounds):
             report_phase("idle", await measure_cores(cluster, asyncio.sleep(options.duration_s)))
+            if options.time_requests:
+                report_phase("requests", await time_requests(cluster, client, f"timed{index}-"))
             if options.rate:
                 work = create_at_rate(client, f"new{index}-", options.rate, options.duration_s)
                 report_phase("creation", await measure_cores(cluster, work))
@@ -183,6 +227,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--clients-use", type=int, help="this many controllers (default: all)")
     parser.add_argument("--clean-network", action="store_true", help="no delay or loss")
+    parser.add_argument("--time-requests", action="store_true", help="each kind, and its command")
     options = parser.parse_args()
     options.build = options.build.resolve()
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]

@@ -12,12 +12,13 @@ import pytest
 
 from support.api import Api, issue_backend_credentials
 from support.ingest import GOP_FRAMES, Broadcaster
-from support.video import create_video_channel, generate_clip
+from support.video import create_video_channel, generate_clip, run_program
 from support.viewer import fetch_definitive
 from support.waiting import wait_until
 
 OPENAPI_SCHEMA = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
 GUIDE = Path(__file__).parents[2] / "docs/integration.md"
+GENERATE_KEY = ("openssl", "genpkey", "-algorithm", "EC", "-pkeyopt", "ec_paramgen_curve:P-256")
 FINAL = "/v1/channels/final"
 SECOND_GENERATION = 1_000_000_000
 
@@ -58,6 +59,12 @@ def test_every_route_follows_the_description_and_a_backend_reaches_only_its_own(
     condition = {"If-Match": state["etag"]}
     assert api.call("PATCH", FINAL, {"priority": "low"}, headers=condition)["priority"] == "low"
     api.call("PATCH", FINAL, {"priority": "high"}, expected_status=412, headers=condition)
+    public_key = run_program("openssl", "pkey", "-pubout", data=run_program(*GENERATE_KEY))
+    api.call("POST", "/v1/playback-keys", {"id": "key1", "public_key_pem": public_key.decode()})
+    assert [key["id"] for key in api.call("GET", "/v1/playback-keys")["keys"]] == ["key1"]
+    api.call("PATCH", FINAL, {"playback": "signed"})
+    api.call("POST", f"{FINAL}/revocations", {"viewer_id": "viewer1"})
+    api.call("DELETE", "/v1/playback-keys/key1")
     admin.call("POST", "/v1/restore", admin.call("GET", "/v1/backup"))
     admin.call("POST", "/v1/lifecycle", {"nodes": ["c1-n1"], "lifecycle": "active"})
     admin.call("POST", "/v1/finalize-upgrade")
@@ -155,6 +162,7 @@ def test_suspension_disconnects_and_refuses_a_publisher_until_it_ends(cluster, a
     assert api.call("GET", FINAL)["state"] == "suspended"
     assert list_names(api, "state=suspended") == ["final"] and not list_names(api, "state=live")
     for node in cluster.nodes:
+        wait_until(lambda: fetch_definitive(node, "final/index.m3u8").status == 403, "a refusal")
         refused = Broadcaster(channel, [node]).start()
         refused.join()
         assert (refused.error["code"], refused.acknowledged_count) == ("channel_suspended", 0)
