@@ -164,8 +164,11 @@ void SignedPlayback::request_segment(const Viewer& viewer) {
     request.part_index = random_.draw_index(3);
   }
   const auto check_response = [this, &viewer, request](const ViewerResponse& response) {
+    const bool is_suspension = history_.may_be_suspended(viewer.channel) &&
+                               response.body->find("channel_suspended") != std::string::npos;
     // A node that has not heard of a new key refuses its sessions.
-    require(!is_refusal(response) || viewer.may_be_refused || viewer.key_id != kMainKeyId,
+    require(!is_refusal(response) || is_suspension || viewer.may_be_refused ||
+                viewer.key_id != kMainKeyId,
             "P31 refusal", "{} was refused: {}", viewer.id, *response.body);
     if (response.status != 200) return;
     if (!request.part_index) {

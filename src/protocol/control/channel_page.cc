@@ -51,7 +51,8 @@ PageRequest parse_page_request(std::string_view query) {
     const std::string_view key = field.substr(0, field.find('='));
     const std::string_view value = field.substr(std::min(field.size(), key.size() + 1));
     if (key == "cursor") {
-      if (!value.empty() && !is_valid_name(value))
+      // In a backup, "~" and a number continue with the revocations.
+      if (!value.empty() && !is_valid_name(value.substr(value.starts_with('~') ? 1 : 0)))
         throw Error("bad_request", "cursor={:?}, expected the next_cursor of a page",
                     value.substr(0, kMaxQuotedLength));
       request.cursor = value;
