@@ -96,7 +96,8 @@ TEST_F(DirectoryStoreTest, RefusesUnreadableFile) {
 }
 
 TEST_F(DirectoryStoreTest, RefusesUnknownVersion) {
-  test::write_file(root / "directory", encode_file_header(kDirectoryMagic, "future", 2));
+  test::write_file(root / "directory",
+                   encode_file_header(kDirectoryMagic, "future", kMaxDirectoryFormatVersion + 1));
   EXPECT_THAT(test::get_error_text([&] { return load_snapshot(); }),
               testing::StartsWith("unsupported_format"));
 }

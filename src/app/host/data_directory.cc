@@ -20,10 +20,11 @@ constexpr std::string_view kAuthoritiesFileName = "authorities";
 constexpr std::string_view kAuthoritiesMagic = "VMESHAUT";
 
 // Returns an empty string if the file is missing or corrupt.
-std::string read_payload(const fs::path& path, std::string_view magic) {
+std::string read_payload(const fs::path& path, std::string_view magic,
+                         std::uint32_t max_version = storage::kFormatVersion) {
   const std::optional<std::string> file = storage::read_optional_file(path);
   try {
-    return file ? std::string(storage::decode_file_header(magic, *file).payload) : "";
+    return file ? std::string(storage::decode_file_header(magic, *file, max_version).payload) : "";
   } catch (const Error& error) {
     if (error.get_code() == "corrupt_file") return "";
     throw Error(error.get_code(), "{}: {}", path.string(), error.get_message());
@@ -72,7 +73,8 @@ const ProcessConfig& check_data_directory(const ProcessConfig& config,
                 config.data_directory.string(), path.string());
   }
   const std::string snapshot =
-      read_payload(config.data_directory / "directory", storage::kDirectoryMagic);
+      read_payload(config.data_directory / "directory", storage::kDirectoryMagic,
+                   storage::kMaxDirectoryFormatVersion);
   if (!controllers.empty() &&
       is_foreign_snapshot(snapshot, config.self, !saved.empty(), controllers)) {
     throw Error("foreign_data_directory",

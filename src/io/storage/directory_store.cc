@@ -4,10 +4,12 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 
 #include "core/digest.h"
 #include "core/error.h"
+#include "proto/control.pb.h"
 #include "storage/file_format.h"
 
 namespace vmesh::storage {
@@ -21,9 +23,17 @@ std::string extend_chain(const std::string& chain, std::string_view bytes) {
   return fmt::format("{:016x}", compute_hash(bytes, compute_hash(chain)));
 }
 
+// DirectorySnapshot.format_version is the first field, and the rest may be 100 MB.
+std::uint32_t get_format_version(std::string_view snapshot) {
+  constexpr std::size_t kFieldSize = 2;
+  pb::DirectorySnapshot header;
+  header.ParseFromString(std::string(snapshot.substr(0, kFieldSize)));
+  return std::max(header.format_version(), kFormatVersion);
+}
+
 // Returns the snapshot and its increments, up to the first that is missing or torn.
 std::string decode_snapshot(std::string_view file) {
-  FileHeader record = decode_file_header(kDirectoryMagic, file);
+  FileHeader record = decode_file_header(kDirectoryMagic, file, kMaxDirectoryFormatVersion);
   std::string snapshot(record.payload);
   std::string chain = extend_chain("", snapshot);
   while (true) {
@@ -114,7 +124,8 @@ bool DirectoryStore::try_write_snapshot(const SaveDirectory& save) {
 }
 
 void DirectoryStore::write_snapshot(const std::string& snapshot) {
-  const std::string bytes = encode_file_header(kDirectoryMagic, snapshot);
+  const std::string bytes =
+      encode_file_header(kDirectoryMagic, snapshot, get_format_version(snapshot));
   ensure_directory(disk_.get_root());
   // After an exchange that is not durable, a power loss could make the spare the current file.
   if (!std::exchange(are_names_synced_, false)) disk_.sync_directory(disk_.get_root());

@@ -17,6 +17,8 @@ namespace vmesh::storage {
 
 inline constexpr std::uint32_t kFormatVersion = 1;
 inline constexpr std::uint32_t kWalFormatVersion = 2;  // Version 1 has no references.
+// The directory file has its DirectorySnapshot's format_version.
+inline constexpr std::uint32_t kMaxDirectoryFormatVersion = 2;
 inline constexpr std::string_view kWalMagic = "VMESHWAL";
 inline constexpr std::string_view kSegmentMagic = "VMESHSEG";
 inline constexpr std::string_view kReferenceMagic = "VMESHREF";

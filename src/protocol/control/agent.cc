@@ -15,6 +15,9 @@ namespace vmesh::control {
 namespace {
 
 constexpr std::uint32_t kSnapshotFormatVersion = 1;
+// Release 0.4.0 would serve a signed or suspended channel to anybody. It refuses to start with
+// this.
+constexpr std::uint32_t kRestrictedFormatVersion = 2;
 constexpr Revision kNoChangesNeeded = std::numeric_limits<Revision>::max();
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kRegistrationInterval = 200ms;
@@ -310,11 +313,13 @@ void Agent::apply_entries(const pb::DirectoryEntries& entries) {
 void Agent::load_snapshot(const std::string& directory_snapshot) {
   pb::DirectorySnapshot snapshot;
   if (!snapshot.ParseFromString(directory_snapshot) ||
-      snapshot.format_version() != kSnapshotFormatVersion || !load_entries(snapshot.entries())) {
-    context_.report({.severity = Severity::kWarning,
-                     .name = "directory_snapshot_discarded",
-                     .detail = fmt::format("format_version={}, expected a well-formed version {}",
-                                           snapshot.format_version(), kSnapshotFormatVersion)});
+      snapshot.format_version() < kSnapshotFormatVersion ||
+      snapshot.format_version() > kRestrictedFormatVersion || !load_entries(snapshot.entries())) {
+    context_.report(
+        {.severity = Severity::kWarning,
+         .name = "directory_snapshot_discarded",
+         .detail = fmt::format("format_version={}, expected a well-formed version up to {}",
+                               snapshot.format_version(), kRestrictedFormatVersion)});
     return;
   }
   era_ = snapshot.store_era();
@@ -347,7 +352,9 @@ bool Agent::load_entries(const pb::DirectorySnapshot::Entries& entries) {
 
 pb::DirectorySnapshot Agent::create_snapshot_header() const {
   pb::DirectorySnapshot header;
-  header.set_format_version(kSnapshotFormatVersion);
+  header.set_format_version(context_.get_directory().get_policy_store().has_restricted_channel()
+                                ? kRestrictedFormatVersion
+                                : kSnapshotFormatVersion);
   header.set_store_era(era_);
   header.mutable_store_ids()->Add(store_ids_.begin(), store_ids_.end());
   header.set_revision(revision_);

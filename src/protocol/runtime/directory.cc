@@ -203,11 +203,13 @@ bool Directory::replace_channel(const pb::ChannelConfig& config) {
                              (is_public(known) && !is_public(config)))) {
       ++deletion_count_;
     }
+    policy_store_->count_channel(known, -1);
     if (is_stored) checksum_ -= compute_checksum(known);
     if (proves_deletion(known)) tombstone_ids_.erase(tombstone_ids_.find(known.id()));
   }
   if (proves_deletion(config)) tombstone_ids_.insert(config.id());
   if (unsaved_keys_) unsaved_keys_->channel_names.insert(config.name());
+  policy_store_->count_channel(config, 1);
   if (is_stored) checksum_ += compute_checksum(config);
   entry->second.set_message(config);
   if (!config.deleted()) channels_by_id_[config.id()] = &entry->second;

@@ -26,6 +26,12 @@ class PolicyStore {
   // their ids.
   std::vector<PageId> remove_orphan_pages(const pb::ChannelConfig& config);
 
+  // `change` is 1 when the owner gains `config`, and -1 when it loses it.
+  void count_channel(const pb::ChannelConfig& config, int change) {
+    if (!is_public(config)) restricted_channel_count_ += change;
+  }
+
+  [[nodiscard]] bool has_restricted_channel() const { return restricted_channel_count_ > 0; }
   [[nodiscard]] const pb::PlaybackKeySet& get_keys() const { return key_set_; }
   [[nodiscard]] std::uint64_t get_key_checksum() const { return key_checksum_; }
   [[nodiscard]] const PageMap& get_pages() const { return pages_; }
@@ -42,6 +48,7 @@ class PolicyStore {
  private:
   pb::PlaybackKeySet key_set_;
   std::uint64_t key_checksum_ = 0;
+  int restricted_channel_count_ = 0;
   PageMap pages_;
   // By channel name and RevocationLog.id.
   std::map<std::string, std::map<std::uint64_t, std::set<PageId>>, std::less<>> page_ids_;
