@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -125,9 +126,23 @@ def test_only_a_session_gets_playlists_segments_parts_and_steering(cluster, key)
                 # The response is now in the node's caches.
                 assert get_error_code(get_live_url(node, f"final/{path}")) == "token_required"
                 assert get_error_code(get_live_url(node, f"{forged}/{path}")) == "invalid_session"
+        cluster.run_command("watch", "final", "--segments", 1, "--token", token)
+        assert "token_required" in cluster.run_command("watch", "final", expected_status=1)
     secrets = (token.rsplit(".", 1)[1], session[-32:])
     cluster.check_keys_are_secret(*secrets)
     assert not any(secret in cluster.fetch_metrics(cluster.nodes[0]) for secret in secrets)
+
+
+def test_data_directory_of_a_signed_channel_has_a_format_that_release_0_4_0_refuses(cluster):
+    def wait_for_version(expected):
+        for node in cluster.nodes:
+            path = Path(node["data_directory"]) / "directory"
+            wait_until(lambda: path.exists() and path.read_bytes()[8] == expected, f"{path}")
+
+    create_signed_channel(cluster)
+    wait_for_version(2)
+    cluster.run_command("channel", "delete", "final")
+    wait_for_version(1)
 
 
 def test_session_outlasts_its_token_the_controllers_and_a_restart(cluster, key):

@@ -78,6 +78,7 @@ void add_watch_command(CLI::App& app) {
   command.add_option("--rendition", config.renditions, "Renditions to follow (default all)")
       ->allow_extra_args(false)
       ->delimiter(',');
+  command.add_option("--token", config.token, "The JWT for a signed channel");
   command.add_option("--segments", config.segment_count, "End after this many per rendition")
       ->check(CLI::PositiveNumber);
   add_duration_option(command, "--duration", options->duration, "End after this time");

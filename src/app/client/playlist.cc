@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "core/error.h"
+#include "delivery/access/session.h"
 
 namespace vmesh::client {
 namespace {
@@ -36,6 +37,8 @@ Variant parse_variant(std::string_view url) {
   if (variant.rendition.empty() || !url.ends_with("/playlist.m3u8")) {
     throw Error("bad_playlist", "variant URL is {}, expected RENDITION/playlist.m3u8", url);
   }
+  const std::string parent = std::filesystem::path(url).parent_path().parent_path().filename();
+  if (parent.starts_with(delivery::kSessionPrefix)) variant.session = parent + '/';
   if (const std::size_t scheme_size = url.find(kSchemeEnd); scheme_size != std::string_view::npos) {
     url.remove_prefix(scheme_size + kSchemeEnd.size());
     variant.address = net::parse_http_address(url.substr(0, url.find('/')));

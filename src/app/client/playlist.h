@@ -17,6 +17,7 @@ struct Variant {
   std::string rendition;
   std::optional<net::HttpAddress> address;  // Empty for a relative URL.
   std::string query;                        // Without "?". Marks an admitted viewer.
+  std::string session;  // The component before the rendition, with its "/". Empty if it is public.
 };
 
 struct MediaPlaylist {

@@ -30,8 +30,11 @@ bool is_ok(const net::ClientResponse& response) { return response.status == 200;
 bool is_missing(const net::ClientResponse& response) {
   return response.status == 404 || response.status == 410;
 }
-bool is_ok_or_missing(const net::ClientResponse& response) {
-  return is_ok(response) || is_missing(response);
+bool is_refusal(const net::ClientResponse& response) {
+  return response.status == 401 || response.status == 403;
+}
+bool is_final_answer(const net::ClientResponse& response) {
+  return is_ok(response) || is_missing(response) || is_refusal(response);
 }
 
 // The nodes that a viewer may ask, with the current one first.
@@ -50,14 +53,16 @@ class NodeList {
   [[nodiscard]] const net::HttpAddress& get_current() const { return addresses_.at(0); }
   void rotate() { std::rotate(addresses_.begin(), addresses_.begin() + 1, addresses_.end()); }
 
-  // The node that answers becomes the current one. A redirect counts as a failure.
+  // The node that answers becomes the current one. A redirect counts as a failure. Throws the error
+  // of a refusal.
   net::ClientResponse fetch(const std::string& target, Duration timeout) {
     const auto hedge_end = addresses_.begin() + std::min(kMaxHedgeCount, std::ssize(addresses_));
     net::ClientResponse response = net::send_hedged_request({addresses_.begin(), hedge_end},
                                                             {.target = target, .timeout = timeout},
-                                                            kStallTimeout, is_ok_or_missing);
+                                                            kStallTimeout, is_final_answer);
+    if (is_refusal(response)) parse_response(response);
     const auto next =
-        is_ok_or_missing(response) ? std::ranges::find(addresses_, response.address) : hedge_end;
+        is_final_answer(response) ? std::ranges::find(addresses_, response.address) : hedge_end;
     std::rotate(addresses_.begin(), next, addresses_.end());
     return response;
   }
@@ -84,8 +89,12 @@ const Variant* find_variant(const std::vector<Variant>& variants, std::string_vi
   return variant != variants.end() ? &*variant : nullptr;
 }
 
-net::ClientResponse fetch_join(const WatchConfig& config, NodeList& nodes) {
-  return nodes.fetch("/live/" + config.channel + "/index.m3u8", kFetchTimeout);
+net::ClientResponse fetch_join(const WatchConfig& config, NodeList& nodes,
+                               const std::string& session = {}) {
+  const bool needs_token = session.empty() && !config.token.empty();
+  return nodes.fetch(fmt::format("/live/{}/{}index.m3u8{}", config.channel, session,
+                                 needs_token ? "?token=" + config.token : ""),
+                     kFetchTimeout);
 }
 
 class RenditionViewer {
@@ -127,7 +136,7 @@ class RenditionViewer {
 
   // Returns none if the join fails.
   std::vector<Variant> fetch_variants() {
-    const net::ClientResponse response = fetch_join(config_, nodes_);
+    const net::ClientResponse response = fetch_join(config_, nodes_, variant_.session);
     return is_ok(response) ? parse_multivariant_playlist(response.body) : std::vector<Variant>();
   }
 
@@ -156,7 +165,7 @@ class RenditionViewer {
   [[nodiscard]] std::string format_target(std::string_view rendition, std::string_view name,
                                           std::string query = "") const {
     if (!variant_.query.empty()) query += (query.empty() ? "" : "&") + variant_.query;
-    return fmt::format("/live/{}/{}/{}{}{}", config_.channel, rendition, name,
+    return fmt::format("/live/{}/{}{}/{}{}{}", config_.channel, variant_.session, rendition, name,
                        query.empty() ? "" : "?", query);
   }
 

@@ -23,6 +23,7 @@ struct VerifiedSegment {
 
 struct WatchConfig {
   std::string channel;
+  std::string token;                    // For a signed channel.
   std::vector<net::HttpAddress> nodes;  // Viewer addresses, neighbors in different cabinets.
   // If set, every request uses HTTPS, whatever the scheme of a playlist's URL.
   std::shared_ptr<boost::asio::ssl::context> tls_context;
