@@ -29,6 +29,14 @@ void AccessController::Channel::withdraw_policy() {
   if (policy) std::exchange(policy, nullptr)->mark_outdated();
 }
 
+// Each withheld response asks again, so a failure must be cheap until the page has arrived.
+bool AccessController::Channel::update_index(const pb::ChannelConfig& config,
+                                             const PolicyStore& store) {
+  if (missing_page_id != 0 && store.find_page(missing_page_id) == nullptr) return false;
+  missing_page_id = store.find_missing_page(config).value_or(PolicyStore::MissingPage()).id;
+  return missing_page_id == 0 && revoked_viewers.update_index(config, store);
+}
+
 AccessController::AccessController(Context& context, StreamTable& streams)
     : context_(context),
       fetcher_(context, streams),
@@ -44,9 +52,7 @@ bool AccessController::admit_request(const ViewerRequest& request,
     fetcher_.request_policy(config);
   }
   if (request.is_authorized && !config.suspended()) return true;
-  // The policy tells the viewer's thread the cause.
-  context_.emit(create_error_response(request, kStatusUnauthorized, "token_required",
-                                      "the channel is restricted"));
+  context_.emit(create_challenge(request));
   return false;
 }
 
@@ -103,7 +109,7 @@ bool AccessController::attach_policy(const pb::ChannelConfig& config, ViewerResp
   channel.use_time = context_.get_time();
   if (!channel.policy || !channel.policy->matches_config(config)) {
     channel.withdraw_policy();
-    if (!config.suspended() && !channel.revoked_viewers.update_index(config, store)) return false;
+    if (!config.suspended() && !channel.update_index(config, store)) return false;
     channel.policy =
         std::make_shared<AccessPolicy>(++policy_count_, config, key_ring_, channel.revoked_viewers);
   }

@@ -45,7 +45,10 @@ class AccessController {
     std::shared_ptr<AccessPolicy> policy;  // Null unless it is current.
     RevokedViewers revoked_viewers;
     MonotonicTime use_time = kDistantPast;
+    PageId missing_page_id = 0;
+
     void withdraw_policy();
+    [[nodiscard]] bool update_index(const pb::ChannelConfig& config, const PolicyStore& store);
   };
 
   // Returns null if the request's channel no longer exists.

@@ -299,6 +299,7 @@ MediaResponder::Decision MediaResponder::decide_response(HeldRequest& held, Stre
                                                          const std::vector<FetchResult>& results) {
   const pb::ChannelConfig& config =
       *context_.get_directory().find_channel(stream.get_log_id().channel_id);
+  if (config.suspended()) return create_challenge(held.request);
   if (get_first_epoch(config) != held.first_epoch) {
     // held.ticket belongs to a stream that no longer exists.
     held = {held.request,    held.arrival_time, get_first_epoch(config),

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "delivery/access/access_error.h"
+
 namespace vmesh::delivery {
 
 ViewerResponse create_text_response(const ViewerRequest& request, std::string text) {
@@ -17,6 +19,11 @@ void require_policy(ViewerResponse& response, const pb::PolicyVersion& version) 
   PolicyVersion& required = response.required_policy;
   required = {std::max(required.channel, version.channel()),
               std::max(required.keys, version.keys())};
+}
+
+ViewerResponse create_challenge(const ViewerRequest& request) {
+  return create_error_response(request, kStatusUnauthorized, "token_required",
+                               "the channel is restricted");
 }
 
 ViewerResponse create_error_response(const ViewerRequest& request, int status,

@@ -20,6 +20,10 @@ inline constexpr int kStatusUnavailable = 503;
 // Raises response.required_policy to `version`.
 void require_policy(ViewerResponse& response, const pb::PolicyVersion& version);
 
+// Makes the viewer's thread apply the channel's policy, and repeat the request if the viewer
+// passes.
+[[nodiscard]] ViewerResponse create_challenge(const ViewerRequest& request);
+
 // The JSON message is `reason`, then the request's channel, rendition and sequence. A 503 response
 // has retry_after_s = 1.
 [[nodiscard]] ViewerResponse create_error_response(const ViewerRequest& request, int status,
