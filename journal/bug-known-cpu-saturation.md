@@ -7,7 +7,7 @@
 **Cause.** The protocol threads took 70 to 80% of the core, and nothing reacted to their backlog: `CpuGovernor` measured only encoders, and `CpuLimiter` only viewers.
 The commit timeout then disconnected publishers, and their reconnections and repeated subscriptions added load.
 
-**Fix.** See [CPU overload](../src/protocol/log/README.md#cpu-overload). Frames are batched, the inbox gets longer time slices, and the commit timeout omits the processing delay.
+**Fix.** See [CPU overload](../src/protocol/transcode/README.md#shedding). Frames are batched, the inbox gets longer time slices, and the commit timeout omits the processing delay.
 A saturated node pauses top renditions, and refuses joins and new broadcasts.
 
 Runs on a core with 32 to 44% steal time, which carried about 16 such channels:

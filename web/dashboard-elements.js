@@ -2,6 +2,7 @@
 
 const SEVERITIES = {
   live: "success",
+  idle: "secondary",
   off_air: "secondary",
   paused: "warning",
   stalled: "error",

@@ -53,6 +53,7 @@ export function resumeLoading(hls) {
 
 export const HLS_CONFIG = {
   errorController: PathwayErrorController,
+  errorPenaltyExpireMs: 10000, // Tries a shed rendition again, which may have returned.
   // Reload when the next segment is due, so that a healthy node answers at once.
   lowLatencyMode: false,
   // Seconds behind the last part, if the playlist has parts (journal/low-latency-playback.md).

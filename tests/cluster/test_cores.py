@@ -55,7 +55,7 @@ def test_broadcast_needs_no_delivery_port_and_viewers_catch_up(cluster, stream):
         (task / "comm").read_text().strip(): os.getpriority(os.PRIO_PROCESS, int(task.name))
         for task in Path(f"/proc/{node['pid']}/task").iterdir()
     }
-    expected_nice = min(os.getpriority(os.PRIO_PROCESS, node["pid"]) + 4, 19)
+    expected_nice = min(os.getpriority(os.PRIO_PROCESS, node["pid"]) + 8, 19)
     assert nice_values["vmesh-delivery"] == nice_values["vmesh-http"] == expected_nice
 
 

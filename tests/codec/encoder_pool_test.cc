@@ -6,6 +6,7 @@
 #include <atomic>
 #include <ctime>
 
+#include "encoding/cpu_probe.h"
 #include "encoding/encoder_factory.h"
 #include "runtime/encoder_results.h"
 #include "support/blocking_queue.h"
@@ -35,8 +36,11 @@ class EncoderPoolTest : public testing::Test {
     });
   }
 
-  void run_encoder(EncoderId id, std::uint32_t cpu_us_per_frame, std::uint64_t frame_count) {
-    pool_->execute(StartEncoder{id, {"demo", "360p", 8000, cpu_us_per_frame}});
+  void run_encoder(EncoderId id, std::uint32_t cpu_us_per_frame, std::uint64_t frame_count,
+                   int priority_rank = 1) {
+    EncoderParameters parameters{"demo", "360p", 8000, cpu_us_per_frame};
+    parameters.priority_rank = priority_rank;
+    pool_->execute(StartEncoder{id, parameters});
     for (std::uint64_t index = 0; index < frame_count; ++index) {
       pool_->execute(RunEncoder{id, {create_job(index)}});
     }
@@ -61,7 +65,7 @@ TEST_F(EncoderPoolTest, ReturnsOutputsOfOneEncoderInOrderAtLowerPriority) {
     EXPECT_EQ(results_.pop().outputs.at(0).payload,
               expected_encoder->encode(create_job(index)).payload);
   }
-  EXPECT_EQ(handler_nice_value_, std::min(getpriority(PRIO_PROCESS, 0) + 10, 19));
+  EXPECT_EQ(handler_nice_value_, std::min(getpriority(PRIO_PROCESS, 0) + 3, 19));
 }
 
 TEST_F(EncoderPoolTest, AnswersBatchInOrderAndAtMostOncePerResultDelay) {
@@ -132,6 +136,26 @@ TEST_F(EncoderPoolTest, StartsNoJobWhileHungThenAlternatesBetweenEncoders) {
   EXPECT_FALSE(results_.wait_for_value(50ms));
   pool_->set_hung(false);
   EXPECT_THAT(pop_ids(5), testing::ElementsAre(1, 2, 1, 2, 1));
+}
+
+TEST_F(EncoderPoolTest, GivesAHigherPriorityTwiceTheTurns) {
+  start_pool({1, CostMode::kTimer});
+  pool_->set_hung(true);
+  run_encoder(1, 100, 3);
+  run_encoder(2, 100, 4, /*priority_rank=*/2);
+  pool_->set_hung(false);
+  EXPECT_THAT(pop_ids(7), testing::ElementsAre(1, 2, 2, 1, 2, 2, 1));
+}
+
+TEST(CpuProbeTest, ReportsAShareOfOneCoreForEachMeasurement) {
+  test::BlockingQueue<EncoderCpuMeasured> results;
+  CpuProbe probe([&](EncoderCpuMeasured result) { results.push(result); });
+  for (int count = 0; count < 2; ++count) {
+    do {
+      probe.start_measurement();  // The previous thread may still be running.
+    } while (!results.wait_for_value(100ms));
+    EXPECT_THAT(results.pop().cores, testing::AllOf(testing::Gt(0), testing::Le(1)));
+  }
 }
 
 TEST_F(EncoderPoolTest, RunsOnlyCheapEncoderUntilStopFreesCore) {

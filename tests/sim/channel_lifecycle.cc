@@ -82,7 +82,7 @@ void ChannelLifecycle::check_ended_playlists() {
     if (rendition.next_listed_sequence == 0) continue;
     wait_for_response("PLAY-10", cluster_.select_random_node(), create_playlist_request(key),
                       [](const ViewerResponse& response) {
-                        return response.status == 410 ||
+                        return response.status == 410 || find_redirected_name(response) ||
                                response.body->ends_with("#EXT-X-ENDLIST\n");
                       });
   }

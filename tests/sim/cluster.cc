@@ -54,6 +54,7 @@ Cluster::Cluster(Environment& environment, const Scenario& scenario, NodeObserve
   for (std::size_t index = 0; index < cabinets_.size(); ++index) {
     for (std::uint32_t slot = 0; slot < scenario.topology.nodes_per_cabinet; ++slot) {
       node_settings.self = create_node_info(index, slot);
+      node_settings.self.set_cores(scenario.node_cores);
       if (scenario.region_count > 0) {
         node_settings.self.set_region(fmt::format("r{}", index % scenario.region_count));
       }

@@ -317,7 +317,8 @@ void FaultInjector::react_to_events(double probability) {
   static const std::set<std::string_view> kTransitions = {
       "lease_acquired",   "replica_active",     "replica_replacement_started",
       "replica_replaced", "replica_backfilled", "disk_recovered",
-      "rendition_paused", "rendition_resumed"};
+      "rendition_paused", "rendition_resumed",  "rendition_idle",
+      "rendition_started"};
   reacts_to_events_ = true;
   cluster_.get_context().observe_event = [=, this](Process& process, const Event& event) {
     if (!kTransitions.contains(event.name) || !random_.draw_bool(probability)) return;

@@ -17,11 +17,28 @@ std::string format_segment(const RenditionKey& key, Sequence sequence) {
   return fmt::format("channel={}, rendition={}, sequence={}", key.channel, key.rendition, sequence);
 }
 
+// Returns 1 for "720p", and 2 for "720p.2".
+std::uint64_t get_suffix(const std::string& rendition) {
+  const std::size_t offset = rendition.find('.');
+  return offset == std::string::npos ? 1 : std::stoull(rendition.substr(offset + 1));
+}
+
 bool is_merged_name(const std::string& rendition) {
-  const std::string name = strip_generation(rendition);
-  const LogNumber number = name == kSourceRenditionName ? kSourceLog : kSourceLog + 1;
-  return name != rendition &&
-         std::stoul(rendition.substr(name.size() + 1)) > get_generation_offset({}, number, 1);
+  const LogNumber number =
+      strip_generation(rendition) == kSourceRenditionName ? kSourceLog : kSourceLog + 1;
+  return get_suffix(rendition) > get_generation_offset({}, number, 1);
+}
+
+// A merge keeps the state of the name that it replaces.
+bool is_initial_state(const RenditionKey& key, const auto& state) {
+  const auto matches = [&](const std::string& name) {
+    return state == codec::create_initial_state(key.channel, name);
+  };
+  const std::string name = strip_generation(key.rendition);
+  const std::uint64_t suffix =
+      get_suffix(key.rendition) % get_generation_offset({}, kSourceLog + 1, 1);
+  return matches(key.rendition) || (is_merged_name(key.rendition) &&
+                                    (matches(name) || matches(fmt::format("{}.{}", name, suffix))));
 }
 
 // Throws Error(promise) if `check` throws Error.
@@ -38,6 +55,12 @@ void run_codec_check(const char* promise, const RenditionKey& key, const Check& 
 
 std::string strip_generation(const std::string& rendition) {
   return rendition.substr(0, rendition.find('.'));
+}
+
+std::optional<std::string> find_redirected_name(const ViewerResponse& response) {
+  if (!response.location.starts_with(kSiblingLocationPrefix)) return std::nullopt;
+  const std::string path = response.location.substr(kSiblingLocationPrefix.size());
+  return path.substr(0, path.find('/'));
 }
 
 const SegmentHistory* History::find_segment(const RenditionKey& key, Sequence sequence) const {
@@ -150,7 +173,9 @@ void History::record_response(const ViewerRequest& request, MonotonicTime reques
             "P3", "{} or its part was listed, but is refused as shed",
             format_segment(key, request.sequence.value_or(0)));
   }
-  if (request.kind == ViewerRequest::Kind::kSegment && request.part_index) {
+  if (const std::optional<std::string> name = find_redirected_name(response)) {
+    record_redirect(key, *name);
+  } else if (request.kind == ViewerRequest::Kind::kSegment && request.part_index) {
     record_part_response(request, request_time, response);
   } else if (request.kind == ViewerRequest::Kind::kSegment && response.status == 200) {
     record_segment(key, request.sequence.value_or(0), *response.body);
@@ -164,6 +189,19 @@ void History::record_response(const ViewerRequest& request, MonotonicTime reques
             "channel={}, rendition={} exists, but the response is {}", request.channel,
             request.rendition, *response.body);
   }
+}
+
+void History::record_redirect(const RenditionKey& key, const std::string& name) {
+  // A merge or a recovery raises the suffix by at least one merge's offset.
+  const std::uint64_t step = get_suffix(name) - get_suffix(key.rendition);
+  require(strip_generation(name) == strip_generation(key.rendition) &&
+              strip_generation(name) != kSourceRenditionName && step > 0 &&
+              step < get_generation_offset({}, kSourceLog + 1, 1) / 2,
+          "P8", "channel={}, rendition={} redirects to {}", key.channel, key.rendition, name);
+  RenditionHistory& rendition = renditions_[key];
+  rendition.redirect_time = std::min(rendition.redirect_time, environment_.get_time());
+  Sequence& min_sequence = renditions_[{key.channel, name}].min_sequence;
+  min_sequence = std::max({min_sequence, rendition.min_sequence, rendition.next_listed_sequence});
 }
 
 void History::record_part_response(const ViewerRequest& request, MonotonicTime request_time,
@@ -216,6 +254,10 @@ void History::record_playlist(const ViewerRequest& request, MonotonicTime reques
   require(next_sequence <= rendition.end_sequence.value_or(next_sequence), "P8",
           "playlist continues after it ended before {}", format_segment(key, next_sequence - 1));
   if (playlist.has_ended) rendition.end_sequence = next_sequence;
+  require(rendition.has_lost_suffix || (request_time <= rendition.redirect_time &&
+                                        playlist.first_sequence >= rendition.min_sequence),
+          "P8", "a viewer that has followed a redirect goes back to {}",
+          format_segment(key, playlist.first_sequence));
   require(playlist.part_target_s.has_value() == (scenario_.low_latency && !request.omits_parts),
           "P27", "expected EXT-X-PART-INF if and only if the playlist has parts: {}", text);
   rendition.parts.record_playlist(request, request_time, environment_.get_time(), playlist,
@@ -275,10 +317,8 @@ void History::record_segment(const RenditionKey& key, Sequence sequence, const s
           format_segment(key, sequence), segment.parsed.sequence);
   require(oracle_.is_segment_saved(key, sequence, body), "P2",
           "{} was served or archived before two cabinets synced it", format_segment(key, sequence));
-  require(
-      sequence > 0 || segment.parsed.initial_state ==
-                          codec::create_initial_state(key.channel, strip_generation(key.rendition)),
-      "P6", "{} does not start from the initial state", format_segment(key, sequence));
+  require(sequence > 0 || is_initial_state(key, segment.parsed.initial_state), "P6",
+          "{} does not start from the initial state", format_segment(key, sequence));
   check_frames(key, segment.parsed);
   if (scenario_.low_latency) renditions_[key].parts.record_segment(sequence, body);
   check_neighbors(key, sequence);

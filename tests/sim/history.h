@@ -43,8 +43,10 @@ struct SegmentHistory {
 struct RenditionHistory {
   std::map<Sequence, SegmentHistory> segments;
   Sequence next_listed_sequence = 0;
-  std::map<Sequence, Sequence> first_sequences;  // Of each playlist, by its next sequence.
-  std::optional<Sequence> end_sequence;          // Known after EXT-X-ENDLIST.
+  std::map<Sequence, Sequence> first_sequences;        // Of each playlist, by its next sequence.
+  std::optional<Sequence> end_sequence;                // Known after EXT-X-ENDLIST.
+  MonotonicTime redirect_time = MonotonicTime::max();  // When it first led to a later name.
+  Sequence min_sequence = 0;  // The end of the playlists that redirect to it.
   PartHistory parts;
   bool has_lost_suffix = false;
 };
@@ -57,6 +59,8 @@ struct RenditionKey {
 
 // Returns "720p" for "720p" and "720p.2".
 [[nodiscard]] std::string strip_generation(const std::string& rendition);
+// Returns the name to which a shed rendition's playlist redirects.
+[[nodiscard]] std::optional<std::string> find_redirected_name(const ViewerResponse& response);
 
 // What the replicas have made durable.
 class DurabilityOracle {
@@ -124,6 +128,7 @@ class History {
  private:
   void record_playlist(const ViewerRequest& request, MonotonicTime request_time,
                        Sequence listed_sequence, const std::string& text);
+  void record_redirect(const RenditionKey& key, const std::string& name);
   void record_part_response(const ViewerRequest& request, MonotonicTime request_time,
                             const ViewerResponse& response);
   [[nodiscard]] PartHistory::SavedPredicate create_saved_predicate(const RenditionKey& key) const;

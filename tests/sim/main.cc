@@ -77,6 +77,8 @@ Totals run_seeds(const Arguments& arguments) {
           (arguments.options.runs_channel_lifecycle ? " --channel-lifecycle" : "") +
           (arguments.options.runs_channel_recovery ? " --channel-recovery" : "") +
           (arguments.options.runs_shared_bottleneck ? " --shared-bottleneck" : "") +
+          (arguments.options.runs_encoder_overload ? " --encoder-overload" : "") +
+          (arguments.options.runs_on_demand ? " --on-demand" : "") +
           (arguments.options.low_latency ? " --low-latency" : "");
       crash_message = fmt::format("seed={} crashed\n  replay: {}\n", seed, command);
       const RunResult result = run_simulation(seed, arguments.options);
@@ -130,6 +132,15 @@ int run_command(int argument_count, char** argument_values) {
                "Bring three times the viewers that the hosts' packet queues or CPUs can carry")
       ->excludes("--maintenance", "--degraded-link", "--second-failure", "--cpu-quota",
                  "--channel-lifecycle", "--channel-recovery");
+  CLI::Option* encoder_overload =
+      app.add_flag("--encoder-overload", arguments.options.runs_encoder_overload,
+                   "Start ladders that need three times the nodes' cores, and lose a cabinet");
+  CLI::Option* on_demand = app.add_flag("--on-demand", arguments.options.runs_on_demand,
+                                        "Raid an on-demand channel repeatedly, during faults");
+  for (CLI::Option* option : {encoder_overload, on_demand->excludes(encoder_overload)}) {
+    option->excludes("--maintenance", "--degraded-link", "--second-failure", "--cpu-quota",
+                     "--channel-lifecycle", "--channel-recovery", "--shared-bottleneck");
+  }
   app.add_flag("--low-latency", arguments.options.low_latency, "Create channels that have parts");
   app.add_flag("--events", arguments.prints_events, "Print how often each event occurred");
   app.add_option("--cabinets", topology.cabinet_count, "Default: chosen by the seed")

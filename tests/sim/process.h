@@ -58,6 +58,9 @@ class Process {
   [[nodiscard]] const NodeId& get_id() const { return info_.id(); }
   [[nodiscard]] Address get_address() const { return address_; }
   [[nodiscard]] bool is_running() const { return stop_count_ == 0; }
+  [[nodiscard]] bool is_paused() const {
+    return threads_.front().pause_count > 0;
+  }  // The main one.
 
   // A new process is stopped. Calls nest: it runs again after as many start calls as stop calls.
   void start();

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "sim/raid_audience.h"
 #include "sim/small_disks.h"
 
 namespace vmesh::sim {
@@ -40,11 +41,12 @@ Topology draw_topology(Random& random, Profile profile, Topology topology) {
 }  // namespace
 
 std::string_view get_profile_name(Profile profile) {
-  constexpr std::array kNames = {"short_outages",    "single_fault",     "flapping_link",
-                                 "permanent_loss",   "double_disk_loss", "chaos",
-                                 "small_disks",      "maintenance",      "degraded_link",
-                                 "second_failure",   "cpu_quota",        "channel_lifecycle",
-                                 "channel_recovery", "shared_bottleneck"};
+  constexpr std::array kNames = {"short_outages",    "single_fault",      "flapping_link",
+                                 "permanent_loss",   "double_disk_loss",  "chaos",
+                                 "small_disks",      "maintenance",       "degraded_link",
+                                 "second_failure",   "cpu_quota",         "channel_lifecycle",
+                                 "channel_recovery", "shared_bottleneck", "encoder_overload",
+                                 "on_demand"};
   return kNames.at(static_cast<std::size_t>(profile));
 }
 
@@ -94,6 +96,10 @@ Scenario draw_scenario(Random& random, Topology topology) {
   scenario.region_count = tree_random.draw_index(3);
   // A first relay then has no room for a node that is not its child.
   if (is_chaos) settings.max_channel_peer_count = tree_random.draw_element<std::size_t>({48, 128});
+  scenario.first_priority_index = tree_random.draw_index(3);
+  if (scenario.profile != Profile::kSmallDisks && tree_random.draw_bool(0.25)) {
+    scenario.transcode_min_viewers = tree_random.draw_bool(0.3) ? 1 : RaidAudience::kMinViewerCount;
+  }
   if (scenario.profile == Profile::kSmallDisks) configure_small_disks(random, scenario);
   return scenario;
 }
@@ -140,6 +146,15 @@ Scenario draw_cpu_quota_scenario(Random& random, Topology topology) {
   return scenario;
 }
 
+Scenario draw_on_demand_scenario(Random& random, Topology topology) {
+  Scenario scenario = draw_scenario(random, topology);
+  while (scenario.profile != Profile::kSingleFault) scenario = draw_scenario(random, topology);
+  scenario.profile = Profile::kOnDemand;
+  scenario.fps = random.draw_element({2, 3});
+  scenario.transcode_min_viewers = RaidAudience::kMinViewerCount;
+  return scenario;
+}
+
 std::string format_scenario(const Scenario& scenario) {
   const Settings& settings = scenario.node_settings;
   return fmt::format(
@@ -149,7 +164,7 @@ std::string format_scenario(const Scenario& scenario) {
       "root_cabinet_count={}, "
       "region_count={}, max_channel_peer_count={}, "
       "replica_timeout={}s, network_delay={}s, disk_latency={}s, uplink_loss={}{}, "
-      "max_clock_rate={}, zone_count={}",
+      "max_clock_rate={}, zone_count={}, node_cores={:.2f}, transcode_min_viewers={}",
       get_profile_name(scenario.profile), scenario.topology.cabinet_count,
       scenario.topology.nodes_per_cabinet, scenario.topology.channel_count,
       scenario.renditions.size(), scenario.fps, scenario.frame_padding_bytes,
@@ -159,7 +174,8 @@ std::string format_scenario(const Scenario& scenario) {
       settings.max_channel_peer_count, to_seconds(scenario.controller_settings.replica_timeout),
       to_seconds(scenario.network_delay), to_seconds(scenario.disk_latency),
       scenario.uplink_loss.probability, scenario.uplink_loss.comes_in_bursts ? " in bursts" : "",
-      scenario.max_clock_rate, scenario.zone_count);
+      scenario.max_clock_rate, scenario.zone_count, scenario.node_cores,
+      scenario.transcode_min_viewers);
 }
 
 }  // namespace vmesh::sim

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -28,6 +29,8 @@ enum class Profile : std::uint8_t {
   kChannelLifecycle,  // The same.
   kChannelRecovery,   // The same.
   kSharedBottleneck,  // The same.
+  kEncoderOverload,   // The same.
+  kOnDemand,          // The same.
 };
 
 // The liveness checks of Profile::kSharedBottleneck.
@@ -63,6 +66,10 @@ struct Scenario {
   bool loses_survivor = false;
   bool low_latency = false;
   bool has_signed_channels = false;
+  double node_cores = 4;
+  std::optional<std::size_t> first_priority_index;  // If set, the channels take them in turn.
+  // If not 0, the last channel is transcoded on demand, from this many viewers.
+  std::uint32_t transcode_min_viewers = 0;
   std::size_t frame_padding_bytes = 0;
   std::size_t segment_packet_count = 1;  // What a response with a segment adds to a PacketQueue.
   Duration max_creation_delay{};         // Gives the segments of the channels different phases.
@@ -85,6 +92,7 @@ struct Scenario {
 [[nodiscard]] Scenario draw_degraded_link_scenario(Random& random, Topology topology);
 [[nodiscard]] Scenario draw_second_failure_scenario(Random& random, Topology topology);
 [[nodiscard]] Scenario draw_cpu_quota_scenario(Random& random, Topology topology);
+[[nodiscard]] Scenario draw_on_demand_scenario(Random& random, Topology topology);
 [[nodiscard]] std::string format_scenario(const Scenario& scenario);
 
 }  // namespace vmesh::sim

@@ -5,8 +5,10 @@
 #include "core/channel.h"
 #include "sim/channel_lifecycle.h"
 #include "sim/cpu_quota.h"
+#include "sim/encoder_overload.h"
 #include "sim/fault_injector.h"
 #include "sim/maintenance.h"
+#include "sim/priority_audit.h"
 #include "sim/second_failure.h"
 #include "sim/shared_bottleneck.h"
 #include "sim/signed_playback.h"
@@ -75,6 +77,14 @@ class Simulation {
       case Profile::kCpuQuota:
         run_cpu_quota();
         break;
+      case Profile::kEncoderOverload:
+        run_encoder_overload(cluster_, history_, workload_, faults_);
+        wait_for_live_edge("P15", kOverloadRecoveryTimeout);
+        wait_for_full_service();
+        break;
+      case Profile::kOnDemand:
+        run_on_demand();
+        break;
       case Profile::kChannelLifecycle:
         lifecycle_.end_broadcasts_with_faults();
         wait_for_full_service();
@@ -132,7 +142,8 @@ class Simulation {
     workload_.create_channels();
     signed_playback_.start_changes();
     // Their faults also hit the first acquisition.
-    if (scenario_.profile == Profile::kChaos || scenario_.profile == Profile::kChannelLifecycle)
+    if (scenario_.profile == Profile::kChaos || scenario_.profile == Profile::kChannelLifecycle ||
+        scenario_.profile == Profile::kEncoderOverload)
       return;
     wait_for_live_edge("startup", kStartupTimeout);
     workload_.set_limits(LivenessLimits{.acknowledgement_stall = 1s, .live_edge_stall = 2500ms});
@@ -168,6 +179,21 @@ class Simulation {
     wait_for_promise("P19", kRepairTimeout, [&] { return find_missing_copy(); });
     wait_for_live_edge("P14", kCatchUpTimeout);
     check_no_shedding();
+  }
+
+  // Lasts for a raid, the idleness after it and the next raid.
+  void run_on_demand() {
+    for (const MonotonicTime end_time = environment_.get_time() + 130s;
+         environment_.get_time() < end_time;) {
+      run_single_fault();
+      environment_.run_for(random_.draw_duration(0s, 20s));
+    }
+    workload_.set_limits({});
+    for (int count = 0; count < 3; ++count) {
+      run_chaos();
+      workload_.set_limits({});
+    }
+    workload_.set_limits(LivenessLimits());
   }
 
   void run_degraded_link() {
@@ -425,6 +451,7 @@ class Simulation {
   Maintenance maintenance_{cluster_, workload_};
   SharedBottleneck bottleneck_{cluster_, workload_, faults_};
   SignedPlayback signed_playback_{cluster_, history_, workload_, Random(random_).draw_bits()};
+  PriorityAudit priority_audit_{cluster_};
 };
 
 }  // namespace
@@ -435,6 +462,8 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
                     : options.runs_second_failure    ? draw_second_failure_scenario
                     : options.runs_degraded_link     ? draw_degraded_link_scenario
                     : options.runs_cpu_quota         ? draw_cpu_quota_scenario
+                    : options.runs_encoder_overload  ? draw_encoder_overload_scenario
+                    : options.runs_on_demand         ? draw_on_demand_scenario
                     : options.runs_channel_lifecycle ? draw_channel_lifecycle_scenario
                     : options.runs_channel_recovery  ? draw_channel_recovery_scenario
                     : options.runs_shared_bottleneck ? draw_shared_bottleneck_scenario

@@ -22,6 +22,8 @@ struct RunOptions {
   bool runs_channel_recovery = false;        // The same.
   bool runs_shared_bottleneck = false;       // The same.
   std::set<BottleneckCheck> skipped_checks;  // Of that profile.
+  bool runs_encoder_overload = false;        // Instead of the seed's profile.
+  bool runs_on_demand = false;               // The same.
   bool low_latency = false;                  // The channels have parts, under any profile.
 };
 

@@ -72,6 +72,20 @@ TEST_P(CpuQuotaSeedTest, KeepsLeasesAndRecoversWhenEveryNodeLacksCpuTime) {
 
 INSTANTIATE_TEST_SUITE_P(Seed, CpuQuotaSeedTest, testing::Range<std::uint64_t>(1, 5));
 
+class EncoderSeedTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(EncoderSeedTest, ShedsByPriorityAndRecoversWhenLaddersExceedTheCores) {
+  const RunResult result = run_simulation(GetParam(), {.runs_encoder_overload = true});
+  EXPECT_EQ(result.violated_promise, "") << format_failure(GetParam(), result);
+}
+
+TEST_P(EncoderSeedTest, TranscodesOnDemandThroughFaults) {
+  const RunResult result = run_simulation(GetParam(), {.runs_on_demand = true});
+  EXPECT_EQ(result.violated_promise, "") << format_failure(GetParam(), result);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, EncoderSeedTest, testing::Range<std::uint64_t>(1, 4));
+
 class SecondFailureSeedTest : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(SecondFailureSeedTest, KeepsEveryPromiseWhenAReplicaFailsDuringACabinetLoss) {

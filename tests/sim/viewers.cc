@@ -115,6 +115,11 @@ void Probe::reload_playlist(std::optional<Sequence> sequence) {
   request.is_playing = sequence.has_value();
   client_.send_hedged_request(
       *node_, request, timeout, [this, sequence](NodeHost& node, const ViewerResponse& response) {
+        if (const std::optional<std::string> name = find_redirected_name(response)) {
+          key_.rendition = *name;
+          reload_playlist(sequence);
+          return true;
+        }
         if (is_shed(response) || response.status == 410) {
           ++shed_count_;
           environment_.schedule(kHedgeInterval, [this] { rejoin_channel(); });
@@ -239,6 +244,8 @@ void send_random_request(ViewerClient& client, const Probe& probe) {
   request.is_playing = percentile >= 70;
   if (percentile < 5) {
     request = create_request(Kind::kJoin, key, {});
+  } else if (percentile >= 90) {
+    request.rendition = strip_generation(key.rendition);  // A stock player keeps its first URL.
   } else if (percentile < 15) {
     request.sequence = next_sequence - random.draw_index(std::min<Sequence>(next_sequence, 2) + 1);
   } else if (percentile < 35) {

@@ -1,6 +1,7 @@
 #include "sim/workload.h"
 
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 
 #include "core/channel.h"
@@ -10,6 +11,7 @@
 namespace vmesh::sim {
 namespace {
 
+constexpr std::array kPriorities = {"normal", "high", "low"};
 constexpr Duration kCreationTimeout = 20s;
 constexpr Duration kCheckInterval = 50ms;
 constexpr Duration kRandomRequestInterval = 150ms;
@@ -48,11 +50,12 @@ std::string format_channel_request(const std::string& name, const Scenario& scen
 }
 
 ChannelClients::ChannelClients(ViewerClient& client, const std::string& channel,
-                               const std::string& stream_key)
+                               const std::string& stream_key, bool has_raids)
     : name(channel),
       broadcaster(client.get_cluster(), client.get_history(), channel, stream_key),
       competitor(client.get_cluster(), client.get_history(), channel, stream_key) {
   for (const Rendition& rendition : client.get_cluster().get_scenario().renditions) {
+    if (has_raids && !probes.empty()) break;
     probes.emplace_back(client, RenditionKey{channel, rendition.name});
     if (client.get_cluster().get_scenario().low_latency)
       part_probes.emplace_back(client, probes.back());
@@ -68,14 +71,23 @@ void Workload::create_channels() {
     if (scenario.max_creation_delay > 0s) {
       environment_.run_for(scenario.max_creation_delay / scenario.topology.channel_count);
     }
+    const std::uint32_t min_viewer_count =
+        index + 1 == scenario.topology.channel_count ? scenario.transcode_min_viewers : 0;
+    nlohmann::json body = nlohmann::json::parse(format_channel_request(name, scenario));
+    if (const auto first_index = scenario.first_priority_index) {
+      body["priority"] = kPriorities.at((*first_index + index) % kPriorities.size());
+    }
+    if (min_viewer_count != 0) {
+      body.update({{"transcoding", "on_demand"}, {"transcode_min_viewers", min_viewer_count}});
+    }
     environment_.get_random()
         .draw_element(cluster_.get_cabinets())
         .controller->send_request({.kind = control::ControlRequest::Kind::kCreateChannel,
-                                   .body = format_channel_request(name, scenario),
+                                   .body = body.dump(),
                                    .stream_key = stream_key},
                                   [=, this](const AdminResponse& response) {
                                     require(response.status == 200, "startup", "{}", response.json);
-                                    channels_.emplace_back(client_, name, stream_key);
+                                    add_channel(name, stream_key, min_viewer_count > 1);
                                   });
   }
   require(
@@ -84,6 +96,13 @@ void Workload::create_channels() {
       "startup", "only {} channels were created", channels_.size());
   environment_.schedule_periodically(kCheckInterval, [this] { check_liveness(); });
   environment_.schedule_periodically(kRandomRequestInterval, [this] { start_random_requests(); });
+}
+
+void Workload::add_channel(const std::string& name, const std::string& stream_key, bool has_raids) {
+  const ChannelClients& channel = channels_.emplace_back(client_, name, stream_key, has_raids);
+  if (!has_raids) return;
+  raids_.emplace(client_, channel.probes.front(),
+                 [this, &channel] { return limits_ && is_on_air_ && !channel.exceeds_limits; });
 }
 
 void Workload::set_limits(std::optional<LivenessLimits> limits) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "sim/broadcaster.h"
+#include "sim/raid_audience.h"
 #include "sim/viewers.h"
 
 namespace vmesh::sim {
@@ -23,7 +24,9 @@ struct LivenessLimits {
 [[nodiscard]] int select_priority_rank(const std::string& name, const Scenario& scenario);
 
 struct ChannelClients {
-  ChannelClients(ViewerClient& client, const std::string& channel, const std::string& stream_key);
+  // A channel that `has_raids` has only the source's probes.
+  ChannelClients(ViewerClient& client, const std::string& channel, const std::string& stream_key,
+                 bool has_raids);
 
   std::string name;
   Broadcaster broadcaster;
@@ -61,6 +64,7 @@ class Workload {
   void fetch_interrupted_parts();
 
  private:
+  void add_channel(const std::string& name, const std::string& stream_key, bool has_raids);
   void check_liveness();
   void check_source_has_no_gap() const;
   // Asks only `node`, or one cabinet after another if it is null.
@@ -73,6 +77,7 @@ class Workload {
   History& history_;
   ViewerClient client_;
   std::deque<ChannelClients> channels_;
+  std::optional<RaidAudience> raids_;
   std::optional<LivenessLimits> limits_;
   std::uint64_t limits_version_ = 0;
   bool is_on_air_ = true;

@@ -143,9 +143,12 @@ TEST_F(PlaylistLifetimeTest, NameFromBeforeALongPauseEndsWithTheBroadcast) {
   publish_config();
   send_frames(80);
   ASSERT_EQ(fetch_playlist("high.2").status, 200);
-  EXPECT_EQ(fetch_playlist("high").status, 503);
+  EXPECT_EQ(fetch_playlist("high").location, "../high.2/playlist.m3u8");
+  EXPECT_EQ(fetch_playlist("high", RewindQuery()).status, 503);
   end_broadcast();
-  EXPECT_THAT(*fetch_playlist("high").body, EndsWith("#EXT-X-ENDLIST\n"));
+  EXPECT_EQ(fetch_playlist("high").location, "../high.2/playlist.m3u8");
+  EXPECT_THAT(*fetch_playlist("high.2").body, EndsWith("#EXT-X-ENDLIST\n"));
+  EXPECT_THAT(*fetch_playlist("high", RewindQuery()).body, EndsWith("#EXT-X-ENDLIST\n"));
 }
 
 TEST_F(PlaylistLifetimeTest, EndWaitsForAPausedRenditionButNotForItsCores) {

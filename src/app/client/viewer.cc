@@ -182,6 +182,7 @@ class RenditionViewer {
     if (!is_ok(response)) response = nodes_.fetch(target, kOverdueReloadTimeout);
     is_shed_ =
         response.status == 410 ||
+        response.body.find("\"rendition_renamed\"") != std::string::npos ||
         (response.status == 503 && response.body.find("\"rendition_shed\"") != std::string::npos);
     if (response.status == 404 && previous_) parse_response(response);  // The channel is deleted.
     if (!is_ok(response)) return false;
@@ -256,7 +257,7 @@ class RenditionViewer {
   Variant variant_;
   std::string source_name_;
   NodeList nodes_;
-  bool is_shed_ = false;  // At the last reload. Also set for an expired playlist.
+  bool is_shed_ = false;  // At the last reload. Also set for an expired or renamed playlist.
   MonotonicTime rejoin_time_ = kDistantPast;
   MediaPlaylist playlist_;
   std::optional<Sequence> next_sequence_;

@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kReportTimeout = 3s;  // Nodes report every second.
 constexpr Duration kStallTimeout = 6s;
 // A channel's state is the first of these that a rendition has.
-constexpr std::array<std::string_view, 6> kStatesByUrgency = {"no_primary", "stalled", "no_input",
-                                                              "paused",     "live",    "off_air"};
+constexpr std::array<std::string_view, 7> kStatesByUrgency = {
+    "no_primary", "stalled", "no_input", "paused", "live", "idle", "off_air"};
 // Any other cause is a handover, or the start of a broadcast.
 constexpr std::array<std::string_view, 4> kFailoverCauses = {"lease_expired", "no_progress",
                                                              "degraded_link", "preempted"};
@@ -46,6 +46,7 @@ Json select_process_fields(const Json& processes) {
 const char* Model::Rendition::get_state(MonotonicTime now) const {
   if (now - report_time >= kReportTimeout) return "no_primary";
   if (paused) return "paused";
+  if (idle && on_air) return "idle";
   if (!on_air) return "no_input";
   return report_time - progress_time >= kStallTimeout ? "stalled" : "live";
 }
@@ -117,13 +118,15 @@ void Model::add_primaries(const Json& body, MonotonicTime now, std::int64_t unix
       add_failover(report, *rendition, unix_time_ms - age_ms);
     }
     const Sequence next_sequence = report.at("next_sequence").get<std::uint64_t>();
-    if (next_sequence > rendition->next_sequence || !rendition->on_air || rendition->paused) {
+    if (next_sequence > rendition->next_sequence || !rendition->on_air || rendition->paused ||
+        rendition->idle) {
       rendition->progress_time = time - 1ms * report.value<std::int64_t>("stall_ms", 0);
     }
     rendition->primary = report.at("node");
     rendition->epoch = epoch;
     rendition->next_sequence = std::max(rendition->next_sequence, next_sequence);
     rendition->paused = report.at("paused");
+    rendition->idle = report.value("idle", false);
     rendition->on_air = report.at("on_air");
     rendition->report_time = time;
   }

@@ -39,6 +39,7 @@ class Model {
     Epoch epoch = 0;  // 0 before the first report.
     Sequence next_sequence = 0;
     bool paused = false;
+    bool idle = false;
     bool on_air = false;
     MonotonicTime report_time = kDistantPast;
     MonotonicTime progress_time = kDistantPast;  // Of the last report that showed no stall.

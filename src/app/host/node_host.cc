@@ -71,6 +71,9 @@ NodeHost::NodeHost(const NodeConfig& config)
                      .credentials = credentials_,
                      .revocations = &process_.get_revocations().get_list()}),
       sample_timer_(process_.get_io_context()) {
+  if (config.encoder_cost_mode == codec::CostMode::kCpu) {
+    cpu_probe_.emplace([this](EncoderCpuMeasured measurement) { post_input(measurement); });
+  }
   // The state machines rely on estimates that stay constant while they handle one input.
   core_.set_link_source(
       [this](const NodeId& peer) { return transport_.get_link(peer, input_time_); });
@@ -238,7 +241,9 @@ void NodeHost::execute_effect(Effect effect) {
           [this](StartEncoder& start) { encoder_pool_.execute(std::move(start)); },
           [this](RunEncoder& job) { encoder_pool_.execute(std::move(job)); },
           [this](StopEncoder& stop) { encoder_pool_.execute(stop); },
-          [](MeasureEncoderCpu&) {},
+          [this](MeasureEncoderCpu&) {
+            if (cpu_probe_) cpu_probe_->start_measurement();
+          },
           [this](SendIngest& send) { ingest_.get_server(send.connection_id).execute(send); },
           [this](CloseIngest& close) { ingest_.get_server(close.connection_id).execute(close); },
           [this](PauseIngest& pause) { ingest_.get_server(pause.connection_id).execute(pause); },

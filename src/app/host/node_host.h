@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "encoding/cpu_probe.h"
 #include "encoding/encoder_pool.h"
 #include "host/delivery_host.h"
 #include "host/ingest_listeners.h"
@@ -58,6 +59,7 @@ class NodeHost {
   LogCore core_;
   net::PeerTransport transport_;
   codec::EncoderPool encoder_pool_;
+  std::optional<codec::CpuProbe> cpu_probe_;  // Unless encoders only model their cost.
   Mailbox<DeliveryRequest> mailbox_;
   DeliveryHost delivery_;
   IngestListeners ingest_;

@@ -10,6 +10,7 @@
 #include <x264.h>
 
 #include "codec/media_config.h"
+#include "codec/rendition_format.h"
 #include "core/error.h"
 
 namespace vmesh::media {
@@ -25,8 +26,6 @@ constexpr double kFirstRateGain = 6;
 constexpr double kRateGain = 3;
 // One thread decodes 1080p30, and scales and encodes this many pixels per second.
 constexpr double kPixelRatePerThread = 1280 * 720 * 32;
-// For the level and the threads. A session that starts with a still picture may speed up.
-constexpr double kMinPeakFps = 30;
 constexpr double kAcceleration = 3;
 constexpr double kMaxThreadCount = 8;
 // x264 would enlarge a VBV buffer that one frame overfills.
@@ -37,18 +36,6 @@ constexpr int kRegisteredUserDataType = 4;  // Of an SEI message.
 int get_max_kbps(double refill_bits, const pb::PictureFormat& format) {
   return std::max(1,
                   static_cast<int>(refill_bits * kTicksPerSecond / format.frame_duration() / 1000));
-}
-
-// x264 would derive the level from the VBV rate, which follows the frame intervals.
-int select_level(const x264_param_t& parameters, double fps, double max_kbps) {
-  const int macroblock_count = ((parameters.i_width + 15) / 16) * ((parameters.i_height + 15) / 16);
-  const x264_level_t* level = x264_levels;
-  while (level[1].level_idc != 0 &&
-         (level->level_idc < 20 || level->frame_size < macroblock_count ||
-          level->mbps < macroblock_count * fps || level->bitrate < max_kbps)) {
-    ++level;
-  }
-  return level->level_idc;
 }
 
 void set_format(x264_param_t& parameters, const pb::PictureFormat& format) {
@@ -89,8 +76,8 @@ VideoEncoder::VideoEncoder(int width, int height, std::uint64_t bitrate_bps, boo
                             kTicksPerSecond),
       frame_interval_(state.format().frame_duration()) {
   if (state.rate_factor() == 0) state.set_rate_factor(kInitialRateFactor);
-  const double fps =
-      std::max(kMinPeakFps, static_cast<double>(kTicksPerSecond) / state.format().frame_duration());
+  const double fps = std::max(
+      codec::kMinPeakFps, static_cast<double>(kTicksPerSecond) / state.format().frame_duration());
   const double buffer_bits = codec::kRateBufferSeconds * static_cast<double>(bitrate_bps);
   x264_param_t parameters;
   x264_param_default_preset(&parameters, "veryfast", "zerolatency");
@@ -101,8 +88,8 @@ VideoEncoder::VideoEncoder(int width, int height, std::uint64_t bitrate_bps, boo
   parameters.i_threads = static_cast<int>(std::min(
       std::ceil((accelerated ? kAcceleration : 1) * width * height * fps / kPixelRatePerThread),
       kMaxThreadCount));
-  parameters.i_level_idc =
-      select_level(parameters, fps, codec::kMaxRateRatio * static_cast<double>(bitrate_bps) / 1000);
+  // x264 would derive the level from the VBV rate, which follows the frame intervals.
+  parameters.i_level_idc = codec::select_level(width, height, fps, bitrate_bps);
   parameters.i_keyint_max = X264_KEYINT_MAX_INFINITE;
   parameters.i_scenecut_threshold = 0;
   parameters.b_annexb = 0;

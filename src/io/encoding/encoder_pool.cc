@@ -25,7 +25,6 @@ namespace vmesh::codec {
 namespace {
 
 constexpr double kMaxCores = 4096;
-constexpr int kCostlyNiceIncrement = 10;
 constexpr int kCheapNiceIncrement = 2;
 // Budget that a fractional pool may carry over while jobs wait, so that late wake-ups do not waste
 // it. A busy host delays a thread of low priority by several scheduler periods.
@@ -55,6 +54,7 @@ struct EncoderSlot {
   MonotonicTime result_start_time;          // Likewise. When the first of those jobs started.
   std::deque<std::deque<EncoderJob>> batches;
   bool scheduled = false;  // In a RunQueue, or running.
+  int turn_count = 0;      // Since it was last at the back of its RunQueue.
   std::atomic<bool> stopped = false;
 };
 using SlotPointer = std::shared_ptr<EncoderSlot>;
@@ -76,6 +76,16 @@ bool is_cheap(const EncoderParameters& parameters) {
 
 Duration get_cost(const EncoderSlot& slot, const EncoderJob& job) {
   return std::chrono::microseconds(job.frame && !job.replay ? slot.parameters.cpu_us_per_frame : 0);
+}
+
+// If the encoders that cannot pause exceed the cores, each priority gets twice the turns of the one
+// below it.
+int get_turn_limit(const EncoderSlot& slot, const RunQueue& queue) {
+  int lowest_rank = slot.parameters.priority_rank;
+  for (const SlotPointer& other : queue.slots) {
+    lowest_rank = std::min(lowest_rank, other->parameters.priority_rank);
+  }
+  return 1 << (slot.parameters.priority_rank - lowest_rank);
 }
 
 // The jobs that a thread runs before it turns to the next encoder.
@@ -110,7 +120,7 @@ class EncoderPool::Implementation {
                   kMaxCores);
     }
     costly_queue_.max_thread_count = static_cast<std::size_t>(std::ceil(options.cores));
-    costly_queue_.nice_increment = kCostlyNiceIncrement;
+    costly_queue_.nice_increment = kEncoderNiceIncrement;
     cheap_queue_.nice_increment = kCheapNiceIncrement;
   }
 
@@ -220,7 +230,12 @@ class EncoderPool::Implementation {
       ++queue.running_count;
       run_turn(slot, std::move(turn), timer_excess, lock);
       --queue.running_count;
-      if (slot->scheduled) queue.slots.push_back(slot);
+      if (slot->scheduled && ++slot->turn_count < get_turn_limit(*slot, queue)) {
+        queue.slots.push_front(slot);
+      } else {
+        slot->turn_count = 0;
+        if (slot->scheduled) queue.slots.push_back(slot);
+      }
       if (queue.slots.empty()) timer_excess = {};
     }
   }

@@ -19,8 +19,9 @@ struct EncoderPoolOptions {
 };
 
 // Runs encoders on lazily started threads of lower priority. At most ceil(cores) jobs of encoders
-// with a cost run at a time, in round-robin order of encoders. Encoders whose cpu_us_per_frame is 0
-// have a thread of their own. The caller bounds the number of unanswered jobs. Thread-safe.
+// with a cost run at a time, in round-robin order of encoders, weighted by priority. Encoders whose
+// cpu_us_per_frame is 0 have a thread of their own. The caller bounds the number of unanswered
+// jobs. Thread-safe.
 class EncoderPool {
  public:
   // Called on a pool thread, in job order for each encoder. It may be called once more for an

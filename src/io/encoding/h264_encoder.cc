@@ -7,13 +7,13 @@
 #include "codec/fmp4.h"
 #include "codec/media_config.h"
 #include "codec/placeholder_tracks.h"
+#include "codec/rendition_format.h"
 #include "core/big_endian.h"
 #include "core/digest.h"
 #include "core/error.h"
 #include "core/parts.h"
 #include "encoding/audio_track.h"
 #include "encoding/input_bitrate.h"
-#include "source/sps.h"
 
 namespace vmesh::codec {
 namespace {
@@ -39,18 +39,6 @@ std::uint32_t get_max_replay_count(const Error& error, bool holds_picture) {
 
 std::string format_failure(const Error& error) {
   return fmt::format("worker_failed: {}", error.get_message());
-}
-
-// Returns `video` with the sample aspect ratio of its SPS, unless the container gave another.
-pb::VideoConfig resolve_aspect_ratio(pb::VideoConfig video) {
-  const std::optional<source::SequenceParameters> sps = source::find_sps(video);
-  if (sps && video.display().sample_aspect_width() == 0 &&
-      sps->sample_aspect_width != sps->sample_aspect_height &&
-      std::min(sps->sample_aspect_width, sps->sample_aspect_height) > 0) {
-    video.mutable_display()->set_sample_aspect_width(sps->sample_aspect_width);
-    video.mutable_display()->set_sample_aspect_height(sps->sample_aspect_height);
-  }
-  return video;
 }
 
 DisplaySize get_input_size(const pb::MediaConfig& input) {

@@ -177,6 +177,10 @@ void Connection::request_resource(std::string_view target, bool is_repeated) {
     resource.secure = tls_ != nullptr;
     resource.is_playing = is_playing_ && resource.kind == ViewerRequest::Kind::kPlaylist;
     if (refuse_new_viewer(resource)) return;
+    if (const std::size_t offset = target.find('?');
+        resource.kind == ViewerRequest::Kind::kPlaylist && offset != std::string_view::npos) {
+      request_options_.query = target.substr(offset);
+    }
     if (should_deflect(resource)) {
       return set_response(render_error(
           503, {"overloaded", "the node is saturated; join again, or repeat the request"}));

@@ -43,6 +43,7 @@ struct RequestOptions {
   std::optional<ByteRange> range;  // Empty also for malformed and multiple ranges.
   std::string if_none_match;
   std::string if_range;
+  std::string query;  // Of a media playlist, with its "?". The connection sets it.
 };
 
 struct Request {

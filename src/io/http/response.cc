@@ -141,7 +141,11 @@ ResponsePointer render_response(const ViewerRequest& request, const ViewerRespon
                                    : !response.location.empty();
   if (response.status != 200) {
     append_error_fields(*rendered, response.retry_after_s);
-    if (!response.location.empty()) rendered->fields += "Location: " + response.location + "\r\n";
+    if (response.location.starts_with(kSiblingLocationPrefix)) {
+      rendered->sibling_location = response.location;
+    } else if (!response.location.empty()) {
+      rendered->fields += "Location: " + response.location + "\r\n";
+    }
     return rendered;
   }
   if (response.policy) {
@@ -188,6 +192,10 @@ SelectedContent compose_header(const SharedResponse& response, const RequestOpti
   header.clear();
   SelectedContent content = select_content(response, options, header);
   header += date_field;
+  if (!response.sibling_location.empty()) {
+    header.append("Location: ").append(response.sibling_location);
+    header.append(has_control_character(options.query) ? "" : options.query).append("\r\n");
+  }
   if (content.status != 204 && content.status != 304) {
     const fmt::format_int length(content.body.size());
     header.append("Content-Length: ").append(length.data(), length.size()).append("\r\n");

@@ -32,7 +32,8 @@ struct SharedResponse {
   std::string fields;                       // The header lines that do not depend on the request.
   std::shared_ptr<const std::string> body;  // Not null.
   std::shared_ptr<const std::string> gzip_body;
-  std::string etag;  // With quotes.
+  std::string etag;              // With quotes.
+  std::string sibling_location;  // A Location that needs RequestOptions::query.
   bool accepts_ranges = false;
   std::optional<ViewerRequest> segment_request;          // Set if repeating it gives the same body.
   std::shared_ptr<const delivery::AccessPolicy> policy;  // See ViewerResponse.

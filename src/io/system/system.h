@@ -17,7 +17,9 @@ namespace vmesh {
 [[nodiscard]] Duration read_cpu_time(clockid_t clock);
 
 // Of the delivery core and the viewer threads. The log core keeps the nice value of the process.
-inline constexpr int kDeliveryNiceIncrement = 4;
+inline constexpr int kDeliveryNiceIncrement = 8;
+// Of encoders that have a cost. They yield to the log core, and viewers yield to them.
+inline constexpr int kEncoderNiceIncrement = 3;
 
 // Raises the nice value of the calling thread.
 void lower_thread_priority(int nice_increment);

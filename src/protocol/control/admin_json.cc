@@ -171,6 +171,7 @@ std::string format_primaries(const ClusterState& state, MonotonicTime now) {
             primary->report.has_takeover_ms() ? Json(primary->report.takeover_ms()) : Json()},
            {"next_sequence", primary->report.next_sequence()},
            {"paused", primary->report.paused()},
+           {"idle", primary->report.idle()},
            {"on_air", primary->report.on_air()},
            {"stall_ms", (primary->time - primary->progress_time) / 1ms},
            {"age_ms", age.count()}});

@@ -16,7 +16,7 @@ auto get_state(const pb::ReplicaReport& report) {
 }
 
 auto get_state(const pb::PrimaryReport& report) {
-  return std::tuple(report.epoch(), report.paused(), report.on_air());
+  return std::tuple(report.epoch(), report.paused(), report.idle(), report.on_air());
 }
 
 }  // namespace
@@ -45,8 +45,8 @@ void ChannelReports::add_primary(const NodeId& node_id, const pb::PrimaryReport&
       std::abs(report.cores() - previous.cores()) > kCostTolerance * previous.cores()) {
     changed_ids_.insert(report.channel_id());
   }
-  const bool is_waiting =
-      previous.on_air() && !previous.paused() && report.next_sequence() <= previous.next_sequence();
+  const bool is_waiting = previous.on_air() && !previous.paused() && !previous.idle() &&
+                          report.next_sequence() <= previous.next_sequence();
   primary = {node_id, report, now, is_waiting ? primary.progress_time : now};
 }
 

@@ -34,7 +34,7 @@ constexpr int kMaxSpreadRepairCount = 4;
 constexpr Duration kMinOnAirRecordAge = 30s;
 constexpr double kFrameRateTolerance = 0.2;
 constexpr double kMaxFramesPerSecond = 1000;
-constexpr double kHandoverUtilization = 0.8;  // Of the cores that CpuGovernor asks a standby for.
+constexpr double kHandoverUtilization = 0.8;  // Of the cores that a primary asks a standby for.
 
 using NodeIds = google::protobuf::RepeatedPtrField<std::string>;
 
@@ -482,8 +482,10 @@ std::optional<RepairStep> update_on_air(pb::ChannelRecord& record, const Channel
     return std::nullopt;
   }
   record.set_on_air(!record.on_air());
+  // These save further writes.
   std::ignore = update_live(record, reports);
-  std::ignore = update_frame_rate(record, reports);  // This saves a second write.
+  std::ignore = update_frame_rate(record, reports);
+  std::ignore = update_idle_renditions(record, reports);
   return RepairStep{record.on_air() ? "budget_reserved" : "budget_released"};
 }
 
@@ -494,6 +496,30 @@ std::optional<RepairStep> update_live(pb::ChannelRecord& record, const ChannelRe
     return std::nullopt;
   record.set_live(activity.is_on_air);
   return RepairStep{record.live() ? "channel_live" : "channel_off_air"};
+}
+
+std::uint32_t find_idle_mask(const pb::ChannelRecord& record, const ChannelReports& reports) {
+  std::uint32_t mask = get_idle_mask(record);
+  for (LogNumber number = kSourceLog + 1; number < get_log_count(record.config()); ++number) {
+    const ChannelReports::Primary* primary = reports.find_primary({record.config().id(), number});
+    if (primary == nullptr) continue;
+    const std::uint32_t bit = 1U << (number - kSourceLog);
+    if (primary->report.idle()) {
+      mask |= bit;
+    } else if (primary->report.paused() || primary->report.cores() > 0) {
+      mask &= ~bit;
+    }
+  }
+  return mask;
+}
+
+std::optional<RepairStep> update_idle_renditions(pb::ChannelRecord& record,
+                                                 const ChannelReports& reports) {
+  if (!record.on_air()) record.clear_idle_rendition_mask();
+  const std::uint32_t mask = find_idle_mask(record, reports);
+  if (!record.on_air() || mask == get_idle_mask(record)) return std::nullopt;
+  record.set_idle_rendition_mask(mask);
+  return RepairStep{"budget_changed", fmt::format("idle_rendition_mask={:#b}", mask)};
 }
 
 std::optional<RepairStep> update_frame_rate(pb::ChannelRecord& record,

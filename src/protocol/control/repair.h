@@ -92,6 +92,13 @@ struct MembershipObservation {
                                                       const ChannelReports& reports,
                                                       Duration record_age);
 
+// Returns get_idle_mask as the primaries' reports show it.
+[[nodiscard]] std::uint32_t find_idle_mask(const pb::ChannelRecord& record,
+                                           const ChannelReports& reports);
+// Records it while the channel is on air.
+[[nodiscard]] std::optional<RepairStep> update_idle_renditions(pb::ChannelRecord& record,
+                                                               const ChannelReports& reports);
+
 // Records the frame rate that the primaries' reported CPU cost implies.
 [[nodiscard]] std::optional<RepairStep> update_frame_rate(pb::ChannelRecord& record,
                                                           const ChannelReports& reports);

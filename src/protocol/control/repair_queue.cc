@@ -86,6 +86,7 @@ bool is_settled(const pb::ChannelRecord& record, const LoadModel& model,
   const pb::ChannelConfig& config = record.config();
   if (!config.initialized() || record.on_air() != is_on_air(config, reports) ||
       record.live() != get_channel_activity(config, reports).is_on_air ||
+      (record.on_air() && find_idle_mask(record, reports) != get_idle_mask(record)) ||
       !has_settled_replicas(config, model, reports)) {
     return false;
   }

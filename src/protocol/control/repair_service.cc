@@ -203,6 +203,7 @@ bool RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& 
   if (!step) step = update_on_air(record, reports, context_.get_time() - entry.update_time);
   if (!step) step = update_live(record, reports);
   if (!step) step = update_frame_rate(record, reports);
+  if (!step) step = update_idle_renditions(record, reports);
   if (!step) step = clear_handovers(record, reports, context_.get_time() - entry.update_time);
   const Duration archive_retention =
       std::max(settings.archive_retention, get_retention(config) + kArchiveMargin);

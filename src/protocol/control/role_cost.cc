@@ -42,8 +42,20 @@ std::vector<int> list_primary_group(const pb::ChannelRecord& record, int index) 
   return indexes;
 }
 
+std::uint32_t get_idle_mask(const pb::ChannelRecord& record) {
+  if (record.has_idle_rendition_mask()) return record.idle_rendition_mask();
+  if (record.config().transcoding() != pb::TRANSCODING_ON_DEMAND) return 0;
+  return ((1U << record.config().renditions_size()) - 1) & ~1U;
+}
+
 Microcores get_rendition_cost(const pb::ChannelRecord& record, const pb::RenditionConfig& rendition,
                               bool shares_decoder) {
+  if (const std::uint32_t idle_mask = get_idle_mask(record); idle_mask != 0) {
+    const auto& renditions = record.config().renditions();
+    const auto index = std::ranges::find(renditions, rendition.name(), &pb::RenditionConfig::name) -
+                       renditions.begin();
+    if ((idle_mask >> index & 1U) != 0) return kPrimaryOverhead;
+  }
   const double frames_per_second =
       record.frames_per_second() > 0 ? record.frames_per_second() : kDefaultFramesPerSecond;
   const std::uint32_t cost_us =

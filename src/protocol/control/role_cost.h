@@ -20,6 +20,10 @@ inline constexpr double kDefaultFramesPerSecond = 30;
 // `index`, in ascending order.
 [[nodiscard]] std::vector<int> list_primary_group(const pb::ChannelRecord& record, int index);
 
+// Bit n is set if rendition n runs no encoder for lack of viewers. Until its primaries report
+// otherwise, that is every transcoded rendition of an on-demand channel.
+[[nodiscard]] std::uint32_t get_idle_mask(const pb::ChannelRecord& record);
+
 // Returns the CPU that the primary of `rendition` needs. `shares_decoder` says that another
 // rendition on its node pays for the decoder.
 [[nodiscard]] Microcores get_rendition_cost(const pb::ChannelRecord& record,

@@ -11,8 +11,8 @@ constexpr Duration kAcquireTimeout = 1500ms;  // A broadcaster waits 2 s for REA
 
 }  // namespace
 
-void FrameLogOwner::acquire(std::optional<pb::SessionClaim> claim) {
-  candidate_.emplace(context_, LogId{channel_id_, kFrameLog}, std::move(claim));
+void FrameLogOwner::acquire(std::optional<pb::SessionClaim> claim, std::uint32_t fps) {
+  candidate_.emplace(context_, LogId{channel_id_, kFrameLog}, std::move(claim), fps);
   candidate_->set_listener([this] { run_update(); });
   candidate_->probe_until(context_.get_time() + kAcquireTimeout);
 }

@@ -39,7 +39,7 @@ class FrameLogOwner {
 
   void set_channel_id(ChannelId channel_id) { channel_id_ = channel_id; }
   // Requires neither a candidate nor a writer.
-  void acquire(std::optional<pb::SessionClaim> claim);
+  void acquire(std::optional<pb::SessionClaim> claim, std::uint32_t fps = 0);
   // Returns the lease or the request for it, and destroys the writer or the candidate.
   void release();
   [[nodiscard]] Context& get_context() const { return context_; }

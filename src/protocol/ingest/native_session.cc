@@ -94,7 +94,7 @@ void NativeSession::claim_log(const pb::LogSummary* max_tail) {
     claim.mutable_max_tail()->set_epoch(max_tail->epoch());
     claim.mutable_max_tail()->set_index(max_tail->index());
   }
-  acquire(claim);
+  acquire(claim, get_hello().fps);
 }
 
 pb::Record NativeSession::create_first_record(const log::Grant& grant) {

@@ -248,7 +248,8 @@ std::optional<Error> Session::find_overload_error(const log::Candidate& candidat
   if (candidate.is_requesting() || !candidate.is_refused(pb::LeaseReply::RESULT_SATURATED))
     return std::nullopt;
   return Error("overloaded",
-               "this node or the replicas of channel {} have no CPU time for a new broadcast",
+               "this node, or the replicas or transcoders of channel {}, have no CPU time for a "
+               "new broadcast; retry later",
                hello_.channel);
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/channel.h"
+#include "core/channel_settings.h"
 #include "log/incarnations.h"
 #include "log/link_delay.h"
 
@@ -19,10 +20,12 @@ void send_to_replicas(Context& context, LogId log_id, const pb::LogMessage& body
   }
 }
 
-Candidate::Candidate(Context& context, LogId log_id, std::optional<pb::SessionClaim> claim)
+Candidate::Candidate(Context& context, LogId log_id, std::optional<pb::SessionClaim> claim,
+                     std::uint32_t fps)
     : context_(context),
       log_id_(log_id),
       claim_(std::move(claim)),
+      fps_(fps),
       token_(context.generate_token()) {}
 
 const pb::Membership& Candidate::get_membership() const {
@@ -193,8 +196,12 @@ void Candidate::send_request() {
   request.set_epoch(request_ ? request_->epoch : Epoch{});
   request.set_token(token_);
   request.set_has_quorum(request_ && request_->quorum_time);
-  request.set_is_saturated(context_.refuses_broadcast(0));
-  if (claim_) *request.mutable_claim() = *claim_;
+  if (claim_) {
+    *request.mutable_claim() = *claim_;
+    request.set_fps(fps_);
+    request.set_is_saturated(context_.refuses_broadcast(
+        get_priority_rank(context_.get_directory().find_channel(log_id_.channel_id)->priority())));
+  }
   send_to_replicas(context_, log_id_, body);
   send_time_ = context_.get_time();
   schedule_timeout();

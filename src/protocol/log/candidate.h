@@ -30,8 +30,10 @@ struct Grant {
 // must list the channel whenever a method other than withdraw is called.
 class Candidate {
  public:
-  // The candidate is passive: it waits for the replicas' vacancy notices.
-  Candidate(Context& context, LogId log_id, std::optional<pb::SessionClaim> claim = {});
+  // The candidate is passive: it waits for the replicas' vacancy notices. `fps` is that of the
+  // claim's publisher, if it is known.
+  Candidate(Context& context, LogId log_id, std::optional<pb::SessionClaim> claim = {},
+            std::uint32_t fps = 0);
 
   // `listener` runs after each timeout: a repetition, a withdrawal or the end of the probing. It
   // may destroy the candidate.
@@ -92,6 +94,7 @@ class Candidate {
   Context& context_;
   LogId log_id_;
   std::optional<pb::SessionClaim> claim_;
+  std::uint32_t fps_;
   std::uint64_t token_;
   MonotonicTime probe_start_time_ = kDistantPast;
   MonotonicTime probe_deadline_ = kDistantPast;

@@ -65,7 +65,7 @@ bool is_commit_visible(const RecordLog& records, LogIndex index) {
   const pb::Checkpoint& previous = records.get_state(index - 1).checkpoint();
   const pb::Checkpoint& checkpoint = record.state().checkpoint();
   return checkpoint.generation() != previous.generation() ||
-         checkpoint.paused() != previous.paused() ||
+         checkpoint.paused() != previous.paused() || checkpoint.idleness() != previous.idleness() ||
          checkpoint.broadcast().number() != previous.broadcast().number() ||
          checkpoint.broadcast().ended() != previous.broadcast().ended();
 }
@@ -169,6 +169,12 @@ void ChannelReplica::route_message(const NodeId& source, pb::Message message) {
     // A later membership may follow a merge that has voided this replica's last frames.
     if (is_active() && message.membership_number() <= config_.membership().number()) {
       frame_feed_.handle_request(source, number, body.read_request());
+    }
+  } else if (body.has_shortage_notice()) {
+    logs_[number]->get_lease().record_shortage(source, body.shortage_notice().shortage());
+  } else if (body.has_reservation_reply()) {
+    if (auto request = admission_.handle_reply(source, body.reservation_reply())) {
+      route_message(request->first, std::move(request->second));
     }
   } else if (body.has_ingest_refusal()) {
     publishers_.handle_refusal(body.ingest_refusal());
@@ -349,7 +355,11 @@ void ChannelReplica::handle_writer_message(const NodeId& source, const pb::Messa
                (must_end_session() || has_old_key || config_.suspended())) &&
              !(message.log_number() == kFrameLog &&
                backfill_.is_ahead_of_full_quorum(config_.membership()))) {
-    log.handle_lease_request(source, body.lease_request());
+    const BroadcastAdmission::Decision decision =
+        admission_.handle_request(source, message, config_);
+    if (decision == BroadcastAdmission::Decision::kPending) return;
+    log.handle_lease_request(source, body.lease_request(),
+                             decision == BroadcastAdmission::Decision::kRefused);
   } else if (body.has_tail_request()) {
     publishers_.handle_tail_request(source, body.tail_request(), log);
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "log/backfill.h"
+#include "log/broadcast_admission.h"
 #include "log/delay_tracker.h"
 #include "log/frame_feed.h"
 #include "log/primary_supervisor.h"
@@ -129,6 +130,7 @@ class ChannelReplica {
   FrameFeed frame_feed_;
   Backfill backfill_;
   DelayTracker delay_tracker_{context_, logs_};
+  BroadcastAdmission admission_{context_, logs_};
   std::map<LogNumber, PrimarySupervisor> supervisors_;     // Since the last activation.
   std::map<NodeId, std::vector<Position>> earlier_tails_;  // From each peer's previous status.
   std::pair<std::uint64_t, std::uint64_t> last_frame_;     // Session and next_frame_index.

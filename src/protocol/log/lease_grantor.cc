@@ -6,17 +6,6 @@
 #include "log/sessions.h"
 
 namespace vmesh::log {
-namespace {
-
-// True if the channel of the frame log `records` is on air, or its publisher may be reconnecting.
-bool expects_publisher(const Context& context, const RecordLog& records) {
-  const pb::FrameState& state = records.get_state(records.get_tail().index).frames();
-  const std::chrono::milliseconds end_age(context.get_unix_time_ms() - state.end().unix_time_ms());
-  return state.open() || state.timeout_epoch() != 0 ||
-         (state.has_end() && end_age < context.get_settings().session_timeout);
-}
-
-}  // namespace
 
 pb::LeaseReply::Result LeaseGrantor::check_eligibility(const NodeId& source,
                                                        const pb::LeaseRequest& request,
@@ -62,7 +51,7 @@ Epoch LeaseGrantor::get_requested_epoch(const pb::LeaseRequest& request,
 }
 
 pb::LeaseReply LeaseGrantor::handle_request(const NodeId& source, const pb::LeaseRequest& request,
-                                            const RecordLog& records) {
+                                            const RecordLog& records, bool is_refused) {
   pb::LeaseReply reply = create_vacancy_notice(source);
   reply.set_token(request.token());
   const bool has_new_attempt = request.has_claim() && !request.claim().has_max_tail();
@@ -74,9 +63,6 @@ pb::LeaseReply LeaseGrantor::handle_request(const NodeId& source, const pb::Leas
       return reply;
     }
   }
-  const bool is_refused = (context_.refuses_broadcast(0) || request.is_saturated()) &&
-                          request.has_claim() && request.epoch() == 0 &&
-                          !expects_publisher(context_, records);
   reply.set_result(is_refused ? pb::LeaseReply::RESULT_SATURATED
                               : check_eligibility(source, request, records));
   if (reply.result() != pb::LeaseReply::RESULT_AVAILABLE) return reply;
@@ -210,11 +196,13 @@ std::vector<NodeId> LeaseGrantor::rank_candidates(const pb::RenditionConfig& ren
     return is_unassigned() ? 0 : 2;
   };
   std::ranges::stable_sort(candidates, {}, get_rank);
+  std::span<NodeId> standbys = candidates;
   if (!is_unassigned()) {
-    ranking_.sort_standbys({std::ranges::lower_bound(candidates, 1, {}, get_rank),
-                            std::ranges::upper_bound(candidates, 1, {}, get_rank)},
-                           context_.get_time());
+    standbys = {std::ranges::lower_bound(candidates, 1, {}, get_rank),
+                std::ranges::upper_bound(candidates, 1, {}, get_rank)};
+    ranking_.sort_standbys(standbys, context_.get_time());
   }
+  ranking_.sort_by_shortage(standbys, context_.get_time());
   return candidates;
 }
 

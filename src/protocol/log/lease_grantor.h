@@ -22,8 +22,9 @@ class LeaseGrantor {
   [[nodiscard]] bool take_fence_change() { return std::exchange(fence_changed_, false); }
 
   // Answers a probe or a request. The caller adds the tail and the incarnations to a grant.
+  // `is_refused` is BroadcastAdmission's decision.
   [[nodiscard]] pb::LeaseReply handle_request(const NodeId& source, const pb::LeaseRequest& request,
-                                              const RecordLog& records);
+                                              const RecordLog& records, bool is_refused);
   // `is_withdrawal` means that it comes from a candidate that never became the writer.
   void handle_release(const NodeId& source, const pb::LeaseRelease& release, bool is_withdrawal);
 
@@ -58,6 +59,9 @@ class LeaseGrantor {
   // See StandbyRanking.
   void record_host_delay(const NodeId& standby, Duration delay) {
     ranking_.record_delay(standby, delay, context_.get_time());
+  }
+  void record_shortage(const NodeId& standby, pb::CoreShortage shortage) {
+    ranking_.record_shortage(standby, shortage, context_.get_time());
   }
   // Returns the candidates of `rendition` in takeover order.
   [[nodiscard]] std::vector<NodeId> rank_candidates(const pb::RenditionConfig& rendition) const;

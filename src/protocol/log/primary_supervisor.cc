@@ -63,7 +63,8 @@ bool PrimarySupervisor::needs_primary(const pb::ChannelConfig& config) const {
   const LogIndex last_input_index = frames_.get_tail().index;
   // The first record after a merge ends the old playlist.
   return frames_.get_state(last_input_index).frames().open() ||
-         checkpoint.input_index() < last_input_index || checkpoint.paused() ||
+         checkpoint.input_index() < last_input_index ||
+         (checkpoint.paused() && checkpoint.idleness() != pb::IDLENESS_OFF_AIR) ||
          log_.get_applied_index() < tail.index || tail.epoch < get_last_merge(config).epoch();
 }
 

@@ -53,6 +53,8 @@ pb::LiveEdge copy_without_playlists(const pb::LiveEdge& live_edge) {
   copy.set_first_sequence(live_edge.first_sequence());
   copy.set_next_sequence(live_edge.next_sequence());
   copy.set_paused(live_edge.paused());
+  copy.set_idleness(live_edge.idleness());
+  copy.set_redirected_name_count(live_edge.redirected_name_count());
   *copy.mutable_skipped_ranges() = live_edge.skipped_ranges();
   copy.set_merge_number(live_edge.merge_number());
   if (live_edge.has_broadcast()) *copy.mutable_broadcast() = live_edge.broadcast();
@@ -81,7 +83,8 @@ ReplicaLog::ReplicaLog(ReplicaEnvironment& environment, const pb::ChannelConfig&
   handle_wal_rotation();
 }
 
-void ReplicaLog::handle_lease_request(const NodeId& source, const pb::LeaseRequest& request) {
+void ReplicaLog::handle_lease_request(const NodeId& source, const pb::LeaseRequest& request,
+                                      bool is_refused) {
   pb::Message message = context_.create_message(log_id_);
   pb::LeaseReply& reply = *message.mutable_log()->mutable_lease_reply();
   // A publisher that cannot commit frames would keep a replica from ending its session.
@@ -93,7 +96,7 @@ void ReplicaLog::handle_lease_request(const NodeId& source, const pb::LeaseReque
   }
   const NodeId previous_holder = lease_.is_live() ? lease_.get_fence().holder() : NodeId();
   const Epoch previous_epoch = lease_.get_promised_epoch();
-  reply = lease_.handle_request(source, request, records_);
+  reply = lease_.handle_request(source, request, records_, is_refused);
   // A preempted holder would otherwise continue until its next heartbeat.
   if (!previous_holder.empty() && lease_.get_promised_epoch() > previous_epoch) {
     send_append_reply(previous_holder, previous_epoch, pb::AppendReply::RESULT_STALE_EPOCH, 0);

@@ -49,7 +49,7 @@ class ReplicaLog {
   ReplicaLog& operator=(const ReplicaLog&) = delete;
 
   // Messages from writers. Require an active replica.
-  void handle_lease_request(const NodeId& source, const pb::LeaseRequest& request);
+  void handle_lease_request(const NodeId& source, const pb::LeaseRequest& request, bool is_refused);
   void handle_append(const NodeId& source, const pb::AppendRequest& request);
   // Renews `lease`, and fills in its reply fields.
   void handle_heartbeat(const NodeId& source, MonotonicTime renewal_time,

@@ -101,6 +101,12 @@ void SegmentAssembler::begin_generation(const pb::Record& record) {
   } else if (merge_number == live_edge_.merge_number() && parts_.empty()) {
     add_ended_playlist(/*is_paused=*/true);
   }
+  const bool follows_pause = !ends_playlist && !live_edge_.broadcast().ended() &&
+                             merge_number == live_edge_.merge_number();
+  live_edge_.set_redirected_name_count(follows_pause
+                                           ? live_edge_.redirected_name_count() +
+                                                 get_generation(record) - live_edge_.generation()
+                                           : 0);
   const Sequence first_sequence = get_output_sequence(record);
   add_skipped_range(first_sequence);
   live_edge_.set_merge_number(merge_number);
@@ -124,6 +130,7 @@ void SegmentAssembler::add_ended_playlist(bool is_paused) {
   pb::LiveEdge& ended = *live_edge_.add_ended();
   ended.set_generation(live_edge_.generation());
   ended.set_paused(is_paused);
+  if (!is_paused) ended.set_redirected_name_count(live_edge_.redirected_name_count());
   ended.set_first_sequence(live_edge_.first_sequence());
   ended.set_next_sequence(live_edge_.next_sequence());
   if (live_edge_.broadcast().ended()) ended.mutable_broadcast()->set_ended(true);
@@ -137,7 +144,8 @@ SegmentAssembler::Step SegmentAssembler::apply_next(const RecordLog& records) {
   const pb::Checkpoint& checkpoint = record.state().checkpoint();
   Step step;
   step.live_edge_changed = changes_playlist(record) || record.has_epoch_start() ||
-                           checkpoint.paused() != live_edge_.paused();
+                           checkpoint.paused() != live_edge_.paused() ||
+                           checkpoint.idleness() != live_edge_.idleness();
   if (get_generation(record) != live_edge_.generation()) begin_generation(record);
   if (record.chunk().has_part_end()) step.segment = add_part(records);
   if (record.chunk().ends_segment()) {
@@ -157,6 +165,7 @@ SegmentAssembler::Step SegmentAssembler::apply_next(const RecordLog& records) {
     live_edge_.set_epoch(record.epoch());
     live_edge_.set_next_sequence(checkpoint.next_sequence());
     live_edge_.set_paused(checkpoint.paused());
+    live_edge_.set_idleness(checkpoint.idleness());
     if (checkpoint.broadcast().ended() ||
         checkpoint.broadcast().number() > live_edge_.broadcast().number()) {
       end_paused_playlists();

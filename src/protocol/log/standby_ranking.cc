@@ -8,7 +8,8 @@
 namespace vmesh::log {
 namespace {
 
-constexpr Duration kReportLifetime = 25s;  // A standby reports to the replicas every 10 s.
+constexpr Duration kReportLifetime = 25s;   // A standby reports to the replicas every 10 s.
+constexpr Duration kShortageLifetime = 3s;  // Covers the wakeups of all candidates.
 
 }  // namespace
 
@@ -32,6 +33,24 @@ void StandbyRanking::sort_standbys(std::span<NodeId> standbys, MonotonicTime now
   if (!best_delay) return;
   std::stable_partition(standbys.begin(), standbys.end(), [&](const NodeId& standby) {
     return !is_slower_host(find_delay(standby).value_or(*best_delay), *best_delay);
+  });
+}
+
+void StandbyRanking::record_shortage(const NodeId& standby, pb::CoreShortage shortage,
+                                     MonotonicTime now) {
+  std::erase_if(shortages_, [&](const auto& entry) {
+    return entry.first == standby || now - entry.second.second >= kShortageLifetime;
+  });
+  if (shortage != pb::CORE_SHORTAGE_NONE) shortages_[standby] = {shortage, now};
+}
+
+void StandbyRanking::sort_by_shortage(std::span<NodeId> standbys, MonotonicTime now) const {
+  if (shortages_.empty()) return;
+  std::ranges::stable_sort(standbys, {}, [&](const NodeId& standby) {
+    const auto entry = shortages_.find(standby);
+    return entry == shortages_.end() || now - entry->second.second >= kShortageLifetime
+               ? pb::CORE_SHORTAGE_NONE
+               : entry->second.first;
   });
 }
 

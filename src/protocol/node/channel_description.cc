@@ -23,7 +23,7 @@ using Json = nlohmann::ordered_json;
 constexpr Duration kLastReplicaTimeout = 120ms;
 
 Json describe_rendition(const pb::ChannelConfig& config, LogNumber number, const LogView& view,
-                        bool is_session_open) {
+                        const pb::LiveEdge& source, bool is_session_open) {
   const pb::RenditionConfig& rendition = get_rendition(config, number);
   const pb::LogSummary& tail = view.latest->tail();
   // Off air, the primary is the candidate that the next broadcast wakes first.
@@ -36,10 +36,11 @@ Json describe_rendition(const pb::ChannelConfig& config, LogNumber number, const
   for (const NodeId& candidate : rendition.candidates()) {
     if (candidate != primary) standbys.push_back(candidate);
   }
-  const char* state = !is_session_open           ? "off_air"
-                      : !view.lease_live         ? "no_primary"
-                      : view.live_edge->paused() ? "paused"
-                                                 : "live";
+  const char* state = !is_session_open                                  ? "off_air"
+                      : !view.lease_live                                ? "no_primary"
+                      : view.live_edge->idleness() != pb::IDLENESS_NONE ? "idle"
+                      : view.live_edge->paused()                        ? "paused"
+                                                                        : "live";
   Json description = {{"primary", primary},
                       {"standbys", standbys},
                       {"epoch", tail.epoch()},
@@ -51,7 +52,10 @@ Json describe_rendition(const pb::ChannelConfig& config, LogNumber number, const
   if (const std::string& error = tail.state().checkpoint().encoder_error(); !error.empty()) {
     description["last_error"] = error;
   }
-  if (const auto reason = delivery::find_unlisted_reason(config, number, *view.live_edge)) {
+  const pb::LiveEdge playlist = view.live_edge->idleness() == pb::IDLENESS_NONE
+                                    ? *view.live_edge
+                                    : delivery::predict_playlist(config, number, 0, source);
+  if (const auto reason = delivery::find_unlisted_reason(config, number, playlist)) {
     description["unlisted_reason"] = *reason;
   }
   return description;
@@ -149,11 +153,12 @@ std::string format_channel_status(const pb::ChannelConfig& config, const Replies
                   {"codec", get_codec_name(config.codec())},
                   {"ingest", on_air ? Json(tail.epoch_start().holder()) : Json()},
                   {"replicas", config.membership().replicas()}};
+  const LogView source = merge_statuses(config, replies, kSourceLog);
   std::uint64_t viewer_count = 0;
   for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
     const LogView view = merge_statuses(config, replies, number);
     channel["renditions"][get_rendition(config, number).name()] =
-        describe_rendition(config, number, view, state.open());
+        describe_rendition(config, number, view, *source.live_edge, state.open());
     viewer_count += view.audience;
   }
   channel["viewer_count"] = viewer_count;

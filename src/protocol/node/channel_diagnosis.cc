@@ -158,7 +158,9 @@ class Diagnosis {
     const pb::LogSummary& tail = view.latest->tail();
     const pb::FrameState& input = frames_.latest->tail().state().frames();
     const Sequence input_sequence = input.next_sequence();
-    if (!input.open() && view.live_edge->next_sequence() >= input_sequence) return;
+    const bool is_idle = view.live_edge->idleness() != pb::IDLENESS_NONE;
+    if (!input.open() && (is_idle || view.live_edge->next_sequence() >= input_sequence)) return;
+    if (is_idle && view.lease_live) return;
     if (!view.lease_live) {
       add_problem(
           kStalled,

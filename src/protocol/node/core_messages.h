@@ -120,6 +120,12 @@ struct ConfigReceived {
   pb::Message message;
 };
 
+// A channel with an idle rendition has gained the first viewer of one of its renditions.
+struct AudienceGained {
+  ChannelId channel_id = 0;
+  std::map<LogNumber, std::uint32_t> audiences;
+};
+
 // Sent at least once a second.
 struct DeliveryStatus {
   // Estimated viewers by log number, for each mirrored channel. Every other mirror ends.
@@ -130,8 +136,8 @@ struct DeliveryStatus {
   bool is_dominant = false;                  // See Context::is_delivery_dominant.
 };
 
-using DeliveryRequest =
-    std::variant<StartMirror, ReadRequest, LookupRequest, ConfigReceived, DeliveryStatus>;
+using DeliveryRequest = std::variant<StartMirror, ReadRequest, LookupRequest, ConfigReceived,
+                                     AudienceGained, DeliveryStatus>;
 using DeliveryRequests = CoreBatch<DeliveryRequest>;
 
 }  // namespace vmesh::node

@@ -140,8 +140,11 @@ class DeliveryCore::Services {
     if (!message.has_delivery()) return;
     const ChannelId channel_id = message.channel_id();
     client_time_ = context_.get_time();
-    if (!message.delivery().to_origin() || mirror_.use_channel(channel_id)) {
+    if (!message.delivery().to_origin())
       return delivery_.handle_message(source, std::move(message));
+    if (mirror_.use_channel(channel_id)) {
+      return mirror_.observe_request(channel_id,
+                                     [&] { delivery_.handle_message(source, std::move(message)); });
     }
     mirror_.start_mirror(channel_id, [this, source, message = std::move(message)] {
       handle_message(source, message);

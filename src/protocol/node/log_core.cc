@@ -12,6 +12,7 @@
 #include "log/replica_service.h"
 #include "node/channel_status.h"
 #include "node/config_exchange.h"
+#include "node/demand_reporter.h"
 #include "node/drain_monitor.h"
 #include "node/isolation_monitor.h"
 #include "node/replica_exporter.h"
@@ -155,9 +156,14 @@ class LogCore::Services {
                    [&](ConfigReceived& config) {
                      handle_message(context_.get_node_id(), std::move(config.message));
                    },
+                   [&](AudienceGained& gain) {
+                     exporter_.handle_audience(gain);
+                     demand_.send_notices();
+                   },
                    [&](DeliveryStatus& status) {
                      publisher_.record_status();
                      exporter_.handle_status(status);
+                     demand_.send_notices();
                      drain_.record_client_activity(status.client_time);
                      is_delivery_port_silent_ = status.is_port_silent;
                      context_.set_delivery_dominant(status.is_dominant);
@@ -187,7 +193,7 @@ class LogCore::Services {
             [&](SegmentLoaded& loaded) { replicas_.handle_segment_loaded(loaded); },
             [&](DirectorySaved& saved) { agent_.handle_directory_saved(saved); },
             [&](EncoderFinished& result) { transcoders_.handle_encoder_result(std::move(result)); },
-            [](EncoderCpuMeasured&) {},
+            [&](EncoderCpuMeasured& measurement) { transcoders_.handle_measurement(measurement); },
             [&](IngestMessage& message) { ingest_.handle_client_message(std::move(message)); },
             [&](IngestClosed& closed) { ingest_.handle_disconnect(closed.connection_id); },
             [&](PassphraseRequest& request) { ingest_.handle_passphrase_request(request); },
@@ -254,6 +260,8 @@ class LogCore::Services {
         if (message.log_number() == kFrameLog) transcoders_.handle_sync_notice(source, message);
         return replicas_.handle_message(source, std::move(message));
       case pb::LogMessage::kCoreRequest:
+      case pb::LogMessage::kDemandNotice:
+      case pb::LogMessage::kReservationRequest:
       case pb::LogMessage::kLeaseReply:
       case pb::LogMessage::kTailReply:
       case pb::LogMessage::kAppendReply:
@@ -269,8 +277,7 @@ class LogCore::Services {
 
   void handle_heartbeat(const NodeId& source, pb::Heartbeat heartbeat) {
     for (pb::Heartbeat::Lease& lease : *heartbeat.mutable_leases()) {
-      lease.mutable_demand()->set_audience(
-          exporter_.get_audience({lease.channel_id(), lease.log_number()}));
+      demand_.fill_lease(source, lease);
       lease.set_stopping(context_.is_stopping());
     }
     replicas_.handle_heartbeat(source, std::move(heartbeat));
@@ -328,6 +335,7 @@ class LogCore::Services {
   transcode::TranscodeService transcoders_{context_};
   ingest::IngestService ingest_{context_, agent_};
   ReplicaExporter exporter_{context_, replicas_, publisher_};
+  DemandReporter demand_{context_, replicas_, exporter_};
   pb::NodeReport delivery_report_;
   bool is_delivery_port_silent_ = false;
   ChannelStatusService channel_status_{context_, agent_};

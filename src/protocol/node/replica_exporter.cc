@@ -41,6 +41,11 @@ void ReplicaExporter::handle_status(const DeliveryStatus& status) {
   for (auto& [channel_id, channel] : channels_) channel.audiences = status.audiences.at(channel_id);
 }
 
+void ReplicaExporter::handle_audience(const AudienceGained& gain) {
+  const auto channel = channels_.find(gain.channel_id);
+  if (channel != channels_.end()) channel->second.audiences = gain.audiences;
+}
+
 void ReplicaExporter::handle_read(const ReadRequest& request) {
   replicas_.read_segment(request.key,
                          [this, request_id = request.request_id](const log::SegmentRead& result) {

@@ -18,6 +18,7 @@ class ReplicaExporter {
 
   void start_export(ChannelId channel_id);
   void handle_status(const DeliveryStatus& status);
+  void handle_audience(const AudienceGained& gain);
   void handle_read(const ReadRequest& request);
   void handle_channel_change(ChannelId channel_id);
   // Call for each input that may add a record or an incarnation to the channel's replica.

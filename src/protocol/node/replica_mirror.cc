@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kMirrorLifetime = 15s;
 constexpr Duration kConfirmationTimeout = 2s;
 constexpr Duration kReadTimeout = 10s;
+constexpr Duration kAudienceInterval = 200ms;        // That of the statuses.
 constexpr std::size_t kMaxConfirmationCount = 4096;  // Of one rendition.
 constexpr std::size_t kMaxActionCount = 4096;
 constexpr std::size_t kMaxReadCount = 1024;
@@ -29,6 +30,28 @@ void ReplicaMirror::start_mirror(ChannelId channel_id, std::function<void()> act
   channel->second.use_time = context_.get_time();
   channel->second.actions.push_back(std::move(action));
   ++action_count_;
+}
+
+void ReplicaMirror::observe_request(ChannelId channel_id,
+                                    const std::function<void()>& handle_request) {
+  const auto is_idle = [](const auto& entry) {
+    return entry.second.live_edge && entry.second.live_edge->idleness() == pb::IDLENESS_ON_AIR;
+  };
+  Channel* channel = find_channel(channel_id);
+  if (channel == nullptr || std::ranges::none_of(channel->state->renditions, is_idle)) {
+    return handle_request();
+  }
+  const auto previous_audiences = get_audiences(channel_id, *channel);
+  handle_request();
+  AudienceGained gain{channel_id, get_audiences(channel_id, *channel)};
+  const auto is_new = [&](const auto& entry) {
+    return entry.second > 0 && previous_audiences.at(entry.first) == 0;
+  };
+  if (std::ranges::any_of(gain.audiences, is_new) &&
+      requests_.get_request_count() < kMaxReadCount &&
+      channel->audience_throttle.try_acquire(context_.get_time(), kAudienceInterval)) {
+    requests_.push_request(std::move(gain));
+  }
 }
 
 void ReplicaMirror::apply_update(ReplicaState update) {
@@ -118,12 +141,18 @@ void ReplicaMirror::remove_expired() {
 
 void ReplicaMirror::fill_status(DeliveryStatus& status) const {
   for (const auto& [channel_id, channel] : channels_) {
-    auto& audiences = status.audiences[channel_id];
-    if (!channel.state) continue;
-    for (const auto& [number, rendition] : channel.state->renditions) {
-      audiences[number] = listener_.get_audience({channel_id, number});
-    }
+    status.audiences[channel_id] = get_audiences(channel_id, channel);
   }
+}
+
+std::map<LogNumber, std::uint32_t> ReplicaMirror::get_audiences(ChannelId channel_id,
+                                                                const Channel& channel) const {
+  std::map<LogNumber, std::uint32_t> audiences;
+  if (!channel.state) return audiences;
+  for (const auto& [number, rendition] : channel.state->renditions) {
+    audiences[number] = listener_.get_audience({channel_id, number});
+  }
+  return audiences;
 }
 
 const pb::LiveEdge* ReplicaMirror::find_live_edge(LogId log_id) const {

@@ -24,6 +24,9 @@ class ReplicaMirror : public log::SavedSegments {
   [[nodiscard]] bool use_channel(ChannelId channel_id) const;
   // Runs `action` once the channel is mirrored. Drops it if too many are waiting.
   void start_mirror(ChannelId channel_id, std::function<void()> action);
+  // Runs `handle_request` for a peer's request. Wakes the log core if that brings the first viewer
+  // of a rendition, and the channel has an idle one.
+  void observe_request(ChannelId channel_id, const std::function<void()>& handle_request);
 
   void apply_update(ReplicaState update);
   void apply_update(const LiveEdgeAdvanced& update);
@@ -57,6 +60,7 @@ class ReplicaMirror : public log::SavedSegments {
     std::map<LogNumber, std::string> chunks;  // The payloads of each segment in progress.
     std::vector<std::function<void()>> actions;
     mutable MonotonicTime use_time;
+    Throttle audience_throttle;
   };
   struct Read {
     MonotonicTime deadline;
@@ -66,6 +70,8 @@ class ReplicaMirror : public log::SavedSegments {
   // Each returns null unless the channel is mirrored.
   [[nodiscard]] Channel* find_channel(ChannelId channel_id);
   [[nodiscard]] const RenditionState* find_rendition(LogId log_id) const;
+  [[nodiscard]] std::map<LogNumber, std::uint32_t> get_audiences(ChannelId channel_id,
+                                                                 const Channel& channel) const;
   void complete_confirmations(Channel& channel);
 
   Context& context_;

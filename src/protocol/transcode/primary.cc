@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/channel.h"
+#include "core/channel_settings.h"
 #include "core/defects.h"
 #include "core/ingest_protocol.h"
 #include "core/merges.h"
@@ -50,6 +51,11 @@ Primary::Primary(Context& context, LogId log_id, const log::Grant& grant,
       frame_source_(std::move(frame_source)),
       submitted_(writer_.get_state().checkpoint()),
       encoded_(submitted_) {
+  if (encoded_.has_resume_sequence()) {
+    reader.reset();
+    start_backfill();
+    return;
+  }
   if (encoded_.paused()) {
     state_ = Paused{};
     return;
@@ -100,6 +106,8 @@ void Primary::handle_message(const NodeId& source, pb::Message message) {
     send_checkpoint();
   } else if (message.log().has_standby_status()) {
     checkpoint_sender_.handle_reply(source);
+  } else if (message.log().has_demand_notice()) {
+    demand_.handle_report(source, message.log().demand_notice());
   } else if (message.log().has_read_reply() && reader_) {
     frame_source_ = source;
     for (const pb::Record& record : message.log().read_reply().records()) {
@@ -121,11 +129,8 @@ void Primary::handle_sync_notice(const NodeId& source, const pb::Message& messag
 void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                                      const pb::Heartbeat::Lease& lease) {
   writer_.handle_heartbeat_reply(source, send_time, lease);
-  const pb::ChannelConfig& config = get_channel();
   retention_floor_ = std::max<Sequence>(retention_floor_, lease.retention_floor());
-  audiences_[source] = lease.demand().audience();
-  std::erase_if(audiences_,
-                [&](const auto& entry) { return !is_member(config.membership(), entry.first); });
+  demand_.handle_report(source, lease.demand());
   off_air_replies_[source] = lease.off_air();
   move_policy_.handle_heartbeat_reply(source, lease);
   if (!reader_ && lease.frame_commit_index() > input_.get_commit_index()) frame_source_ = source;
@@ -167,7 +172,11 @@ void Primary::review_state() {
   if (const auto* backfill = std::get_if<Backfilling>(&state_)) {
     advance_backfill(backfill->start_time);
   }
-  if (is_end_overdue()) skip_to_live_edge(input_.get_commit_index());
+  if (is_end_overdue() ||
+      (std::holds_alternative<Paused>(state_) && !needs_cores() && input_.get_commit_index() > 0 &&
+       writer_.get_status() == log::Writer::Status::kLeading)) {
+    skip_to_live_edge(input_.get_commit_index());
+  }
   // Frees the worker process.
   if (input_.has_media_session_ended() && encoder_.get_jobs().empty()) encoder_.stop_encoder();
   send_checkpoint();
@@ -204,6 +213,17 @@ void Primary::advance_backfill(MonotonicTime start_time) {
   }
 }
 
+bool Primary::is_running() const {
+  return reader_ && !is_following() && (!is_skipping() || std::get<Skipping>(state_).is_decoding);
+}
+
+bool Primary::needs_cores() const {
+  if (const auto* following = std::get_if<Following>(&state_)) {
+    return following->follower.has_frames() && demand_.is_required();
+  }
+  return std::holds_alternative<Paused>(state_) && (demand_.is_required() || !demand_.is_known());
+}
+
 void Primary::set_stops_at_keyframe(bool stops_at_keyframe) {
   if (std::exchange(stops_at_keyframe_, stops_at_keyframe) && !stops_at_keyframe) submit_jobs();
 }
@@ -226,6 +246,7 @@ void Primary::submit_jobs() {
   while (process_next_record()) {
   }
   encoder_.submit_batch();
+  if (is_following()) commit_start_point();
 }
 
 bool Primary::process_next_record() {
@@ -233,7 +254,12 @@ bool Primary::process_next_record() {
       writer_.get_status() != log::Writer::Status::kLeading) {
     return false;
   }
-  if (submitted_.segment_frame_count() == 0 && (is_pausing() || stops_at_keyframe_)) {
+  if (std::holds_alternative<Retiring>(state_)) {
+    if (encoder_.get_jobs().empty()) follow_input(/*is_on_air=*/true);
+    return false;
+  }
+  if (submitted_.segment_frame_count() == 0 && is_running() &&
+      (is_pausing() || stops_at_keyframe_)) {
     if (is_pausing() && encoder_.get_jobs().empty()) commit_pause();
     return false;
   }
@@ -245,8 +271,14 @@ bool Primary::process_next_record() {
     return false;
   }
   input_.observe_record(*record);
+  if (record->has_frame()) demand_.observe_input(record->state().frames());
   if (is_skipping()) {
     skip_record(std::move(*record));
+  } else if (auto* following = std::get_if<Following>(&state_)) {
+    following->follower.observe_record(std::move(*record));
+  } else if (record->has_frame() && submitted_.segment_frame_count() == 0 &&
+             !demand_.is_required()) {
+    state_ = Retiring{};
   } else if (record->index() <= submitted_.input_index()) {
     submit_replay(std::move(*record));
   } else {
@@ -259,19 +291,27 @@ bool Primary::process_next_record() {
 void Primary::skip_record(pb::Record record) {
   const pb::FrameState input = record.state().frames();
   const LogIndex index = record.index();
-  if (!may_continue(input) && !input.broadcast().ended() && index >= input_.get_commit_index() &&
-      index > session_end_index_) {
+  auto& [skipped, is_decoding] = std::get<Skipping>(state_);
+  if (is_decoding && !may_continue(input) && !input.broadcast().ended() &&
+      index >= input_.get_commit_index() && index > session_end_index_) {
     return encode_session_tail(index, input.fps());
   }
   const bool needs_keyframe = may_continue(input) && input.media().gop_frame_count() > 0;
-  pb::Checkpoint& skipped = std::get<Skipping>(state_).random_access_points;
   if (is_keyframe(record)) log::add_random_access_point(skipped, index, input.media());
   if (!needs_keyframe) skipped.Clear();
-  if (skipped.recovery_point_index() != 0) submit_replay(std::move(record));
-  if (input.segment_frame_count() == 0 && (!needs_keyframe || skipped.keyframe_index() != 0)) {
-    if (input.has_broadcast()) *skipped.mutable_broadcast() = input.broadcast();
-    begin_generation(index, input.next_sequence());
-  }
+  if (is_decoding && skipped.recovery_point_index() != 0) submit_replay(std::move(record));
+  if (input.segment_frame_count() != 0 || (needs_keyframe && skipped.keyframe_index() == 0)) return;
+  if (input.has_broadcast()) *skipped.mutable_broadcast() = input.broadcast();
+  skipped.set_input_index(index);
+  skipped.set_next_sequence(input.next_sequence());
+  const bool becomes_idle = !is_decoding;
+  begin_generation(skipped);
+  if (becomes_idle) return follow_input(input.open());
+  context_.report({.name = "rendition_resumed",
+                   .log_id = log_id_,
+                   .epoch = writer_.get_epoch(),
+                   .sequence = encoded_.next_sequence(),
+                   .detail = format_name()});
 }
 
 // A generation that began at `end_index` would have no segment, so joins would omit it.
@@ -332,7 +372,8 @@ void Primary::queue_job(Job job) {
                             .state = is_skipping() ? std::string() : encoded_.encoder_state(),
                             .codec = config.codec(),
                             .width = get_config().width(),
-                            .height = get_config().height()});
+                            .height = get_config().height(),
+                            .priority_rank = get_priority_rank(config.priority())});
   }
   if (encoder_.get_jobs().empty()) progress_time_ = context_.get_time();
   job.input.has_backlog = get_lag() > kAccelerationLag;
@@ -431,6 +472,7 @@ void Primary::append_chunk(MonotonicTime deadline) {
                      .epoch = writer_.get_epoch(),
                      .sequence = encoded_.next_sequence() - 1});
   }
+  demand_.fill_checkpoint(encoded_);
   pb::Record record;
   *record.mutable_state()->mutable_checkpoint() = encoded_;
   *record.mutable_chunk() = std::exchange(chunk_, {});
@@ -458,6 +500,16 @@ void Primary::commit_pause() {
 }
 
 void Primary::resume() {
+  if (const auto* following = std::get_if<Following>(&state_)) {
+    begin_generation(following->follower.get_start());
+    reader_.reset();
+    read_from(log::get_resume_index(encoded_));
+    return context_.report({.name = "rendition_started",
+                            .log_id = log_id_,
+                            .epoch = writer_.get_epoch(),
+                            .sequence = encoded_.next_sequence(),
+                            .detail = format_name()});
+  }
   // A node that lacked the CPU for one backfill would only lengthen the viewers' wait by another.
   const bool is_overdue =
       is_on_air() && (pause_.has_interrupted_backfill ||
@@ -470,31 +522,74 @@ void Primary::resume() {
   }
 }
 
+bool Primary::refuse_start() {
+  auto* following = std::get_if<Following>(&state_);
+  if (following == nullptr || std::exchange(following->is_refused, true)) return false;
+  commit_start_point();
+  return true;
+}
+
 void Primary::start_backfill() {
+  // The name has no segments for the frames that an idle primary has consumed.
+  if (encoded_.has_resume_sequence()) {
+    return follow_input(encoded_.idleness() != pb::IDLENESS_OFF_AIR);
+  }
   state_ = Backfilling{context_.get_time()};
   read_from(log::get_resume_index(encoded_));
 }
 
 void Primary::skip_to_live_edge(LogIndex next_index) {
   commit_pause();
-  state_ = Skipping{};
+  state_ = Skipping{.is_decoding = !encoded_.has_resume_sequence() && demand_.is_required()};
   read_from(next_index);
 }
 
-void Primary::begin_generation(LogIndex input_index, Sequence next_sequence) {
-  pb::Checkpoint checkpoint = std::get<Skipping>(state_).random_access_points;
+void Primary::begin_generation(pb::Checkpoint checkpoint) {
   state_ = Encoding{};
   checkpoint.set_generation(encoded_.generation() + 1);
-  checkpoint.set_input_index(input_index);
-  checkpoint.set_next_sequence(next_sequence);
   checkpoint.set_fps(input_.get_fps());
-  submitted_ = encoded_ = checkpoint;
+  submitted_ = encoded_ = std::move(checkpoint);
   append_chunk();
-  context_.report({.name = "rendition_resumed",
-                   .log_id = log_id_,
-                   .epoch = writer_.get_epoch(),
-                   .sequence = checkpoint.next_sequence(),
-                   .detail = format_name()});
+}
+
+void Primary::follow_input(bool is_on_air) {
+  if (!encoded_.has_resume_sequence()) {
+    context_.report({.name = "rendition_idle",
+                     .log_id = log_id_,
+                     .epoch = writer_.get_epoch(),
+                     .sequence = encoded_.next_sequence()});
+  }
+  discard_input();
+  state_ = Following{{encoded_, is_on_air},
+                     encoded_.has_resume_sequence() && encoded_.idleness() == pb::IDLENESS_NONE};
+  read_from(encoded_.input_index() + 1);
+}
+
+void Primary::commit_start_point() {
+  auto& [follower, is_refused] = std::get<Following>(state_);
+  is_refused = is_refused && follower.is_on_air() && (demand_.is_required() || !demand_.is_known());
+  const pb::Idleness idleness = !follower.is_on_air() ? pb::IDLENESS_OFF_AIR
+                                : is_refused          ? pb::IDLENESS_NONE
+                                                      : pb::IDLENESS_ON_AIR;
+  const pb::Checkpoint& start = follower.get_start();
+  const bool changes_playlist = !encoded_.has_resume_sequence() ||
+                                idleness != encoded_.idleness() ||
+                                start.broadcast().number() != encoded_.broadcast().number();
+  if ((!changes_playlist && start.input_index() == encoded_.input_index()) ||
+      !writer_.has_capacity() || writer_.get_status() != log::Writer::Status::kLeading) {
+    return;
+  }
+  const Sequence next_sequence = encoded_.next_sequence();
+  encoded_ = start;
+  encoded_.set_next_sequence(next_sequence);
+  encoded_.set_resume_sequence(start.next_sequence());
+  encoded_.set_paused(true);
+  encoded_.set_idleness(idleness);
+  submitted_ = encoded_;
+  // Nothing waits for a later start point, so it leaves with the source rendition's next chunk.
+  append_chunk(changes_playlist || !follower.is_on_air()
+                   ? kDistantPast
+                   : context_.get_time() + context_.get_settings().chunk_duration);
 }
 
 // Continues as a successor would, but under the same epoch.
@@ -519,11 +614,13 @@ void Primary::stop() {
 }
 
 Duration Primary::get_backlog() const {
-  return is_skipping() ? Duration::zero() : input_.get_backlog(encoded_.input_index());
+  return is_skipping() || is_following() ? Duration::zero()
+                                         : input_.get_backlog(encoded_.input_index());
 }
 
 Duration Primary::get_lag() const {
-  return is_skipping() ? Duration::zero() : input_.get_lag(encoded_.input_index());
+  return is_skipping() || is_following() ? Duration::zero()
+                                         : input_.get_lag(encoded_.input_index());
 }
 
 bool Primary::is_waiting_for_encoder() const {
@@ -531,12 +628,6 @@ bool Primary::is_waiting_for_encoder() const {
   return !jobs.empty() && !jobs.front().is_replay &&
          (jobs.size() + reader_->get_record_count()) * Duration(1s) >=
              input_.get_fps() * kMinEncoderQueue;
-}
-
-std::uint64_t Primary::get_audience() const {
-  std::uint64_t audience = 0;
-  for (const auto& [replica, count] : audiences_) audience += count;
-  return audience;
 }
 
 double Primary::get_cores(bool shares_decoder) const {

@@ -12,7 +12,9 @@
 #include "runtime/inputs.h"
 #include "transcode/checkpoint_sender.h"
 #include "transcode/encoder_queue.h"
+#include "transcode/input_follower.h"
 #include "transcode/input_tracker.h"
+#include "transcode/rendition_demand.h"
 #include "transcode/stale_output_sender.h"
 
 namespace vmesh::transcode {
@@ -43,8 +45,12 @@ class Primary {
   // Commits a pause. The primary keeps its lease, and stops encoding. It first finishes a segment
   // that has a part, since viewers may be playing that.
   void pause();
-  // Backfills after a short pause. Starts a new generation after a long pause or a slow backfill.
+  // Requires needs_cores(). Backfills after a short pause. Starts a new generation after a long
+  // pause, a slow backfill or idleness.
   void resume();
+  // Requires needs_cores(). Joins then stop listing a rendition that was idle. Returns false if
+  // they have stopped already.
+  bool refuse_start();
   // Stops the encoder and the reader. Call before destruction.
   void stop();
   // While set, the primary starts no further segment.
@@ -58,14 +64,23 @@ class Primary {
   [[nodiscard]] const log::Writer& get_writer() const { return writer_; }
   [[nodiscard]] log::MovePolicy& get_move_policy() { return move_policy_; }
   [[nodiscard]] const log::MovePolicy& get_move_policy() const { return move_policy_; }
-  // Requires is_running().
-  [[nodiscard]] const NodeId& get_frame_source() const { return reader_->get_source(); }
+  // Returns null if the primary reads no frames.
+  [[nodiscard]] const NodeId* find_frame_source() const {
+    return reader_ ? &reader_->get_source() : nullptr;
+  }
   [[nodiscard]] EncoderId get_encoder_id() const { return encoder_.get_encoder_id(); }
   // True if this encoder is working on the chunk that `other` has completed last.
   [[nodiscard]] bool is_encoding_chunk_of(const Primary& other) const {
     return encoder_.is_encoding_chunk(other.writer_.get_state().checkpoint().input_index());
   }
-  [[nodiscard]] bool is_running() const { return reader_ != nullptr; }
+  // True if the rendition has an encoder, or starts one with its next frame.
+  [[nodiscard]] bool is_running() const;
+  // True if it is not running, and waits for resume().
+  [[nodiscard]] bool needs_cores() const;
+  // False if it may have yet to learn its frame rate.
+  [[nodiscard]] bool has_known_load() const { return is_following(); }
+  // True if it is not running for lack of viewers.
+  [[nodiscard]] bool is_idle() const { return !is_running() && !needs_cores() && !has_failed(); }
   // False while the primary lags or backfills, or its broadcast ends.
   [[nodiscard]] bool is_steady() const;
   [[nodiscard]] bool is_pausing() const { return std::holds_alternative<Pausing>(state_); }
@@ -83,7 +98,7 @@ class Primary {
   [[nodiscard]] double get_load() const { return get_cores(shares_decoder_); }
   void set_shares_decoder(bool shares_decoder) { shares_decoder_ = shares_decoder; }
   // Estimated viewers, as the current replicas last reported them.
-  [[nodiscard]] std::uint64_t get_audience() const;
+  [[nodiscard]] std::uint64_t get_audience() const { return demand_.get_audience(); }
   // CPU time of all frames encoded so far, at the configured cost.
   [[nodiscard]] Duration get_encoded_cost() const { return encoded_cost_; }
   // The time that the encoder took for those of them that have a cost.
@@ -98,11 +113,18 @@ class Primary {
   };
   struct Skipping {                       // Discards frames up to the next segment boundary.
     pb::Checkpoint random_access_points;  // Among those frames.
+    bool is_decoding = true;              // Otherwise, the rendition becomes idle there.
+  };
+  struct Retiring {};  // Is at a segment boundary, and becomes idle once its jobs have finished.
+  struct Following {   // Runs no encoder, and commits the point at which one would start.
+    InputFollower follower;
+    bool is_refused = false;  // The rendition has viewers, and the node no cores for it.
   };
   // The states in which it does not.
   struct Paused {};
   struct Failed {};  // Final.
-  using State = std::variant<Encoding, Pausing, Backfilling, Skipping, Paused, Failed>;
+  using State =
+      std::variant<Encoding, Pausing, Backfilling, Skipping, Retiring, Following, Paused, Failed>;
 
   // The last pause, which lasts until the rendition is live again.
   struct Pause {
@@ -111,6 +133,7 @@ class Primary {
   };
 
   [[nodiscard]] bool is_skipping() const { return std::holds_alternative<Skipping>(state_); }
+  [[nodiscard]] bool is_following() const { return std::holds_alternative<Following>(state_); }
   [[nodiscard]] const pb::ChannelConfig& get_channel() const;
   [[nodiscard]] log::BatchSchedule get_schedule() const;
   [[nodiscard]] const pb::RenditionConfig& get_config() const;
@@ -129,7 +152,12 @@ class Primary {
   void submit_replay(pb::Record record);
   void skip_record(pb::Record record);
   void encode_session_tail(LogIndex end_index, std::uint32_t fps);
-  void begin_generation(LogIndex input_index, Sequence next_sequence);
+  // `checkpoint` is at a segment boundary, and has no encoder state.
+  void begin_generation(pb::Checkpoint checkpoint);
+  // Requires that encoded_ is at a segment boundary, and that no job is pending.
+  void follow_input(bool is_on_air);
+  // Appends the follower's state, if that has changed.
+  void commit_start_point();
   void queue_job(Job job);
   void restart_encoder(const std::string& cause);
   void discard_input();  // Everything after encoded_, with the encoder.
@@ -153,6 +181,7 @@ class Primary {
   pb::Checkpoint submitted_;                  // After the last job.
   pb::Checkpoint encoded_;                    // After the last completed job.
   InputTracker input_{context_, encoded_.fps()};
+  RenditionDemand demand_{context_, log_id_, encoded_};
   EncoderQueue encoder_{context_};
   std::uint32_t batch_frame_count_ = 0;  // Of the jobs since the last one that ends a chunk.
   bool shares_decoder_ = false;
@@ -168,7 +197,6 @@ class Primary {
   Duration encoded_cost_{};
   Duration run_time_{};
   MonotonicTime late_segment_time_ = kDistantPast;  // When a last frame had to queue.
-  std::map<NodeId, std::uint32_t> audiences_;       // By replica.
   std::map<NodeId, bool> off_air_replies_;          // By replica.
   StaleOutputSender stale_output_sender_{context_, log_id_};
 };

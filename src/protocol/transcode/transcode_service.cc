@@ -12,6 +12,14 @@ constexpr Duration kRemovalInterval = 100ms;
 
 }  // namespace
 
+void TranscodeService::run_primary_input(Transcoder& transcoder, const auto& handle_input) {
+  const bool was_idle =
+      transcoder.find_primary() != nullptr && transcoder.find_primary()->is_idle();
+  handle_input();
+  const Primary* primary = transcoder.find_primary();
+  if (was_idle && primary != nullptr && primary->needs_cores()) scheduler_.handle_demand();
+}
+
 void TranscodeService::handle_channel_change(ChannelId channel_id) {
   const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
   auto entry = transcoders_.lower_bound({channel_id, kSourceLog});
@@ -56,22 +64,29 @@ void TranscodeService::handle_message(const NodeId& source, pb::Message message)
 void TranscodeService::route_message(const NodeId& source, LogId log_id, pb::Message message) {
   const auto transcoder = transcoders_.find(log_id);
   if (transcoder == transcoders_.end()) return;
-  const pb::CoreOffer offer =
-      message.log().has_standby_checkpoint() || message.log().has_core_request()
-          ? governor_.create_offer()
-          : pb::CoreOffer();
-  if (message.log().has_lease_reply()) {
+  const pb::LogMessage& body = message.log();
+  if (body.has_reservation_request()) {
+    return reservations_.handle_request(source, log_id, body.reservation_request());
+  }
+  if (body.has_lease_reply()) {
     const bool was_primary = transcoder->second.find_primary() != nullptr;
     transcoder->second.handle_lease_reply(source, message, find_frame_source(log_id.channel_id));
-    if (!was_primary && transcoder->second.find_primary() != nullptr) governor_.handle_takeover();
+    if (!was_primary && transcoder->second.find_primary() != nullptr) scheduler_.handle_takeover();
+    if (body.lease_reply().result() == pb::LeaseReply::RESULT_EXPIRING) {
+      reservations_.handle_expiry_notice(log_id);
+    }
     return;
   }
-  transcoder->second.handle_message(source, std::move(message), offer);
+  const pb::CoreOffer offer = body.has_standby_checkpoint() || body.has_core_request()
+                                  ? scheduler_.create_offer(log_id)
+                                  : pb::CoreOffer();
+  run_primary_input(transcoder->second,
+                    [&] { transcoder->second.handle_message(source, std::move(message), offer); });
 }
 
 NodeId TranscodeService::find_frame_source(ChannelId channel_id) const {
   for (const Primary* primary : list_ladder(channel_id)) {
-    if (primary->is_running()) return primary->get_frame_source();
+    if (const NodeId* source = primary->find_frame_source()) return *source;
   }
   return {};
 }
@@ -88,7 +103,7 @@ TranscodeService::Ladder TranscodeService::list_ladder(ChannelId channel_id) con
 void TranscodeService::handle_sync_notice(const NodeId& source, const pb::Message& message) {
   for (auto entry = transcoders_.lower_bound({message.channel_id(), kSourceLog});
        entry != transcoders_.end() && entry->first.channel_id == message.channel_id(); ++entry) {
-    entry->second.handle_sync_notice(source, message);
+    run_primary_input(entry->second, [&] { entry->second.handle_sync_notice(source, message); });
   }
 }
 
@@ -96,7 +111,9 @@ void TranscodeService::handle_heartbeat_reply(const NodeId& source, MonotonicTim
                                               const pb::Heartbeat::Lease& lease) {
   const auto transcoder = transcoders_.find({lease.channel_id(), lease.log_number()});
   if (transcoder == transcoders_.end()) return;
-  transcoder->second.handle_heartbeat_reply(source, renewal_time, lease);
+  run_primary_input(transcoder->second, [&] {
+    transcoder->second.handle_heartbeat_reply(source, renewal_time, lease);
+  });
 }
 
 void TranscodeService::handle_encoder_result(EncoderFinished result) {
@@ -139,11 +156,11 @@ void TranscodeService::fill_report(pb::NodeReport& report) const {
     entry.set_cause(get_cause_name(transcoder.get_acquisition_cause()));
     if (const auto duration = transcoder.get_takeover_duration())
       entry.set_takeover_ms(*duration / 1ms);
-    entry.set_paused(!primary->is_running());
+    entry.set_idle(primary->is_idle());
+    entry.set_paused(!primary->is_running() && !entry.idle());
     entry.set_cores(primary->is_running() ? primary->get_required_cores() : 0);
   }
-  report.set_cpu_overloaded(context_.is_saturated() || governor_.is_starved() ||
-                            governor_.get_spare_cores() < 0);
+  report.set_cpu_overloaded(scheduler_.is_overloaded());
 }
 
 }  // namespace vmesh::transcode

@@ -3,15 +3,14 @@
 #include <set>
 #include <vector>
 
-#include "transcode/cpu_governor.h"
+#include "transcode/core_reservations.h"
 
 namespace vmesh::transcode {
 
 // The primaries and standbys of one node. Performs no I/O.
 class TranscodeService {
  public:
-  explicit TranscodeService(Context& context)
-      : context_(context), governor_(context, transcoders_) {}
+  explicit TranscodeService(Context& context) : context_(context) {}
 
   void handle_channel_change(ChannelId channel_id);
   void handle_message(const NodeId& source, pb::Message message);
@@ -20,6 +19,9 @@ class TranscodeService {
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime renewal_time,
                               const pb::Heartbeat::Lease& lease);
   void handle_encoder_result(EncoderFinished result);
+  void handle_measurement(const EncoderCpuMeasured& measurement) {
+    reservations_.handle_measurement(measurement);
+  }
 
   [[nodiscard]] bool is_busy() const;
   // Sets primaries and cpu_overloaded.
@@ -31,6 +33,8 @@ class TranscodeService {
   [[nodiscard]] Ladder list_ladder(ChannelId channel_id) const;
   static void send_chunks(const Ladder& ladder);
   void remove_unlisted_standbys();
+  // Runs `handle_input`, and starts the rendition if that has ended its idleness.
+  void run_primary_input(Transcoder& transcoder, const auto& handle_input);
   void route_message(const NodeId& source, LogId log_id, pb::Message message);
   // Returns the replica that a primary of the channel reads from, or an empty id.
   [[nodiscard]] NodeId find_frame_source(ChannelId channel_id) const;
@@ -41,7 +45,8 @@ class TranscodeService {
   // controller with stale reports can drop the holder, and lists it again after its next report.
   std::set<LogId> unlisted_log_ids_;
   Timer removal_timer_{context_.get_timers(), [this] { remove_unlisted_standbys(); }};
-  CpuGovernor governor_;
+  RenditionScheduler scheduler_{context_, transcoders_};
+  CoreReservations reservations_{context_, transcoders_, scheduler_};
 };
 
 }  // namespace vmesh::transcode

@@ -6,6 +6,7 @@
 
 #include "core/cause.h"
 #include "core/channel.h"
+#include "core/channel_settings.h"
 #include "core/defects.h"
 #include "log/link_delay.h"
 
@@ -28,11 +29,11 @@ constexpr Duration kPlannedMoveGain = 250ms;
 // Keeps renditions whose audience estimates fluctuate from displacing each other.
 constexpr std::uint64_t kMinAudienceRatio = 2;
 
-// Returns the spare cores, and those of the much less watched renditions that the node would pause
-// before one with `log_number` and `audience`.
+// Returns the spare cores, and those of the renditions that the node would pause before one with
+// `log_number` and `audience`: all of a lower priority, and the much less watched of the same.
 double get_available_cores(const pb::CoreOffer& offer, LogNumber log_number,
                            std::uint64_t audience) {
-  double cores = offer.spare_cores();
+  double cores = offer.spare_cores() + offer.preemptible_cores();
   for (const pb::CoreOffer::Rendition& rendition : offer.pausable_renditions()) {
     if (rendition.log_number() > log_number || kMinAudienceRatio * rendition.audience() >= audience)
       break;
@@ -47,8 +48,20 @@ Transcoder::Transcoder(Context& context, LogId log_id) : context_(context), log_
   candidate_.emplace(context_, log_id_);
 }
 
-const pb::ChannelConfig& Transcoder::get_config() const {
+const pb::ChannelConfig& Transcoder::get_channel_config() const {
   return *context_.get_directory().find_channel(log_id_.channel_id);
+}
+
+const pb::RenditionConfig& Transcoder::get_rendition_config() const {
+  return get_rendition(get_channel_config(), log_id_.number);
+}
+
+int Transcoder::get_priority_rank() const {
+  return vmesh::get_priority_rank(get_channel_config().priority());
+}
+
+bool Transcoder::is_pausable() const {
+  return log_id_.number != kSourceLog && log_id_.number + 1 != get_log_count(get_channel_config());
 }
 
 void Transcoder::handle_message(const NodeId& source, pb::Message message,
@@ -138,7 +151,8 @@ void Transcoder::send_status(const NodeId& primary, const pb::CoreOffer& offer,
   pb::StandbyStatus& status = *reply.mutable_log()->mutable_standby_status();
   *status.mutable_offer() = offer;
   status.set_link_delay_ms(static_cast<std::uint32_t>(
-      log::get_quorum_delay(context_, get_config().membership(), log::get_link_delay) / 1ms));
+      log::get_quorum_delay(context_, get_channel_config().membership(), log::get_link_delay) /
+      1ms));
   status.set_accepts_handover(accepts_handover);
   status.set_host_delay_ms(context_.get_host_delay() / 1ms);
   status.set_draining(context_.is_draining());
@@ -211,14 +225,14 @@ std::optional<Transcoder::PlannedMove> Transcoder::plan_move() const {
   if (!context_.is_stopping() && !primary_->get_move_policy().is_worth_moving(kPlannedMoveGain)) {
     return std::nullopt;
   }
-  const double cores = primary_->get_required_cores();
+  const double cores = primary_->is_idle() ? 0 : primary_->get_required_cores();
   if (context_.is_draining()) {
     std::optional<NodeId> successor = find_standby_with_capacity(cores);
     if (!successor) successor = find_standby_with_capacity(std::numeric_limits<double>::lowest());
     if (!successor && !context_.is_stopping()) return std::nullopt;
     return PlannedMove{pb::CAUSE_DRAIN, successor.value_or(NodeId())};
   }
-  const pb::Handover& handover = get_rendition(get_config(), log_id_.number).handover();
+  const pb::Handover& handover = get_rendition_config().handover();
   if (handover.epoch() != primary_->get_writer().get_epoch() ||
       !has_offered(handover.successor(), cores)) {
     return std::nullopt;
@@ -294,24 +308,27 @@ bool Transcoder::request_handover(double cores) {
 }
 
 std::vector<NodeId> Transcoder::rank_standbys() const {
-  const auto& candidates = get_rendition(get_config(), log_id_.number).candidates();
+  const auto& candidates = get_rendition_config().candidates();
   std::vector<NodeId> standbys(candidates.begin(), candidates.end());
   std::erase(standbys, context_.get_node_id());
   ranking_.sort_standbys(standbys, context_.get_time());
   return standbys;
 }
 
-bool Transcoder::has_offered(const NodeId& standby, double cores, std::uint64_t audience) const {
+bool Transcoder::has_offered(const NodeId& standby, double cores,
+                             std::optional<std::uint64_t> audience) const {
   const auto entry = offers_.find(standby);
   if (entry == offers_.end()) return false;
   const auto& [status, time] = entry->second;
-  return !status.draining() &&
-         get_available_cores(status.offer(), log_id_.number, audience) >= cores &&
+  const double offered_cores = audience
+                                   ? get_available_cores(status.offer(), log_id_.number, *audience)
+                                   : status.offer().spare_cores();
+  return !status.draining() && offered_cores >= cores &&
          context_.get_time() - time < kOfferLifetime;
 }
 
-std::optional<NodeId> Transcoder::find_standby_with_capacity(double cores,
-                                                             std::uint64_t audience) const {
+std::optional<NodeId> Transcoder::find_standby_with_capacity(
+    double cores, std::optional<std::uint64_t> audience) const {
   for (const NodeId& standby : rank_standbys()) {
     if (has_offered(standby, cores, audience)) return standby;
   }

@@ -31,14 +31,22 @@ class Transcoder {
   // Stops being the primary, if it is. `successor` is woken first.
   void release(pb::Cause cause, const NodeId& successor = {});
 
+  [[nodiscard]] LogId get_log_id() const { return log_id_; }
+  [[nodiscard]] const pb::ChannelConfig& get_channel_config() const;
+  [[nodiscard]] const pb::RenditionConfig& get_rendition_config() const;
+  [[nodiscard]] int get_priority_rank() const;
+  // False for the source and the lowest rendition.
+  [[nodiscard]] bool is_pausable() const;
+  // Of the last checkpoint that this node has received, or 0.
+  [[nodiscard]] std::uint32_t get_checkpoint_fps() const { return checkpoint_.fps(); }
   // Returns null on a standby.
   [[nodiscard]] Primary* find_primary() const { return primary_.get(); }
   [[nodiscard]] bool is_busy() const { return primary_ || candidate_->is_requesting(); }
   // Cores that the encoder needs, or that the node has reserved for a handover.
   [[nodiscard]] double get_load() const;
   // Asks a standby that has offered `cores` to reserve them, and releases the lease to it once it
-  // has. Without spare ones, it takes those of less watched renditions. Returns false if no standby
-  // has offered them.
+  // has. Without spare ones, it takes those of a lower priority, or of less watched renditions.
+  // Returns false if no standby has offered them.
   bool request_handover(double cores);
   [[nodiscard]] MonotonicTime get_acquisition_time() const { return acquisition_time_; }
   [[nodiscard]] pb::Cause get_acquisition_cause() const { return acquisition_cause_; }
@@ -55,18 +63,18 @@ class Transcoder {
     NodeId successor;  // Empty: the standbys in rank order.
   };
 
-  [[nodiscard]] const pb::ChannelConfig& get_config() const;
   void handle_standby_status(const NodeId& standby, const pb::StandbyStatus& status);
   [[nodiscard]] std::vector<NodeId> rank_standbys() const;
-  // Returns the first standby that recently offered at least `cores` to a rendition of `audience`.
-  [[nodiscard]] std::optional<NodeId> find_standby_with_capacity(double cores,
-                                                                 std::uint64_t audience = 0) const;
+  // Returns the first standby that recently offered at least `cores`. With an `audience`, that
+  // includes the cores of renditions that it would pause for this one.
+  [[nodiscard]] std::optional<NodeId> find_standby_with_capacity(
+      double cores, std::optional<std::uint64_t> audience = {}) const;
   // Returns the first standby whose links justify a move.
   [[nodiscard]] std::optional<NodeId> find_standby_with_better_link() const;
   // Releases the lease for a cause that raises the move penalty.
   void move_lease(pb::Cause cause, const NodeId& successor);
   [[nodiscard]] bool has_offered(const NodeId& standby, double cores,
-                                 std::uint64_t audience = 0) const;
+                                 std::optional<std::uint64_t> audience = {}) const;
   [[nodiscard]] std::optional<PlannedMove> plan_move() const;
   // Releases the lease at the next keyframe, if a move is planned.
   void advance_move();
@@ -103,5 +111,7 @@ class Transcoder {
   MonotonicTime review_time_ = kDistantPast;
   Timer review_timer_{context_.get_timers(), [this] { review_primary(); }};
 };
+
+using Transcoders = std::map<LogId, Transcoder>;
 
 }  // namespace vmesh::transcode

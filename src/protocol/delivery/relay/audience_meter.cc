@@ -6,9 +6,11 @@
 namespace vmesh::delivery {
 namespace {
 
-// Requests arrive in one burst per segment, so the window is a whole number of segments.
+// Requests arrive in one burst per segment, so they are counted in intervals of one segment.
+constexpr Duration kSegmentDuration = 2s;
 constexpr int kWindowSegmentCount = 4;
-constexpr Duration kWindow = kWindowSegmentCount * 2s;
+constexpr Duration kWindow = kWindowSegmentCount * kSegmentDuration;
+constexpr int kMaxStartSegmentCount = 4;
 constexpr Duration kResolution = 250ms;
 // A burst that is early or late briefly makes a window count one too many or too few, and each
 // change costs a renewal. The median of three windows this far apart ignores that.
@@ -25,20 +27,22 @@ void AudienceMeter::add_requests(MonotonicTime now, std::uint32_t request_count)
 }
 
 std::uint32_t AudienceMeter::get_viewer_count(MonotonicTime now) const {
-  std::array counts = {count_requests(now), count_requests(now - kWindowOffset),
-                       count_requests(now - 2 * kWindowOffset)};
+  std::array counts = {estimate_viewers(now), estimate_viewers(now - kWindowOffset),
+                       estimate_viewers(now - 2 * kWindowOffset)};
   std::ranges::sort(counts);
-  // Rounds to the nearest.
-  return static_cast<std::uint32_t>((counts[1] + kWindowSegmentCount / 2) / kWindowSegmentCount);
+  return static_cast<std::uint32_t>(counts[1]);
 }
 
-std::uint64_t AudienceMeter::count_requests(MonotonicTime end_time) const {
-  std::uint64_t request_count = 0;
+// A new player fetches up to four segments at once. So the busiest interval proves only a quarter
+// of its count, and the second busiest all of it.
+std::uint64_t AudienceMeter::estimate_viewers(MonotonicTime end_time) const {
+  std::array<std::uint64_t, kWindowSegmentCount> counts{};
   for (const Sample& sample : samples_) {
     if (sample.time <= end_time && end_time - sample.time < kWindow)
-      request_count += sample.request_count;
+      counts.at((end_time - sample.time) / kSegmentDuration) += sample.request_count;
   }
-  return request_count;
+  std::ranges::sort(counts, std::greater());
+  return std::max(counts[0] / kMaxStartSegmentCount, counts[1]);
 }
 
 }  // namespace vmesh::delivery

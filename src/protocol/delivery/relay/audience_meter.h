@@ -19,7 +19,7 @@ class AudienceMeter {
     std::uint64_t request_count = 0;
   };
 
-  [[nodiscard]] std::uint64_t count_requests(MonotonicTime end_time) const;
+  [[nodiscard]] std::uint64_t estimate_viewers(MonotonicTime end_time) const;
 
   std::vector<Sample> samples_;  // Oldest first. At most 37.
 };

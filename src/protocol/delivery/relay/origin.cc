@@ -70,7 +70,11 @@ void Origin::remove_expired() {
 
 std::uint32_t Origin::get_audience(LogId log_id) const {
   const auto entry = publications_.find(log_id.channel_id);
-  return entry == publications_.end() ? 0 : entry->second.subscribers.get_audience(log_id.number);
+  if (entry == publications_.end()) return 0;
+  // A new subscription has a viewer, whom it reports only with its next renewal.
+  const SubscriberTable& subscribers = entry->second.subscribers;
+  return std::max<std::uint32_t>(subscribers.get_audience(log_id.number),
+                                 contains_log(subscribers.get_push_mask(), log_id.number) ? 1 : 0);
 }
 
 Sequence Origin::get_retention_floor(LogId log_id) const {

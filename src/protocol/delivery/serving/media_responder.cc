@@ -15,6 +15,7 @@
 #include "core/rendition_names.h"
 #include "delivery/relay/messages.h"
 #include "delivery/serving/playlist.h"
+#include "delivery/serving/rendition_return.h"
 #include "delivery/serving/responses.h"
 #include "log/segment_history.h"
 
@@ -338,9 +339,21 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
                               "the node is overloaded; use a lower rendition");
   }
   const pb::LiveEdge* live_edge = stream.find_live_edge();
+  if (live_edge != nullptr && is_name_starting(config, *live_edge, held.generation) &&
+      !is_stopping() && !is_due(held, held.arrival_time + kRenditionStartTimeout)) {
+    held.has_blocked = true;
+    if (!held.ticket) held.ticket = stream.issue_ticket();
+    return std::nullopt;
+  }
   if (live_edge == nullptr || held.generation > live_edge->generation()) {
-    if (confirm_live_edge(held, stream)) return create_not_found(request, "unknown_rendition");
-    return check_timeout(held, ReadBarrier::kTimeout, kUnconfirmedReason);
+    if (!confirm_live_edge(held, stream)) return await_confirmation(held);
+    return live_edge != nullptr && is_next_name(*live_edge, held.generation)
+               ? create_shed(request)
+               : create_not_found(request, "unknown_rendition");
+  }
+  if (Decision redirect = find_name_redirect(request, config, stream.get_log_id().number,
+                                             *live_edge, held.generation)) {
+    return redirect;
   }
   if (is_playlist_expired(config, *live_edge, held.generation, stream.get_retention_floor())) {
     return create_playlist_expired(request);
@@ -482,7 +495,9 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
   held.is_renamed |= std::exchange(held.generation, *generation) != *generation;
   const pb::LiveEdge* live_edge = stream.find_live_edge();
   if (live_edge != nullptr && is_outside_generation(*live_edge, held.generation, sequence)) {
-    return create_not_found(request, "unknown_segment");
+    return find_name_redirect(request, config, stream.get_log_id().number, *live_edge,
+                              held.generation)
+        .value_or(create_not_found(request, "unknown_segment"));
   }
   if (request.part_index && live_edge != nullptr && sequence >= live_edge->next_sequence()) {
     return decide_open_part(held, stream, {sequence, *request.part_index}, results);

@@ -3,12 +3,25 @@
 #include <algorithm>
 
 #include "core/channel.h"
+#include "core/channel_settings.h"
 #include "core/merge_archive.h"
 #include "core/merges.h"
 #include "core/rendition_names.h"
+#include "delivery/serving/rendition_return.h"
 #include "delivery/serving/variants.h"
 
 namespace vmesh::delivery {
+namespace {
+
+// True if the rendition is idle, or will be unless its first session finds an audience.
+bool is_awaiting_viewers(const pb::ChannelConfig& config, LogNumber number,
+                         const pb::LiveEdge& live_edge) {
+  return live_edge.idleness() != pb::IDLENESS_NONE ||
+         (number != kSourceLog && get_start_audience(config) > 1 && live_edge.window().empty() &&
+          live_edge.redirected_name_count() == 0);
+}
+
+}  // namespace
 
 void VariantReader::read_variants(const pb::ChannelConfig& config, bool is_rewind,
                                   MonotonicTime deadline, Callback callback) {
@@ -43,17 +56,34 @@ pb::VariantList VariantReader::list_variants(const pb::ChannelConfig& config, bo
     const pb::LiveEdge& live_edge = get_live_edge(config, number);
     // A player would stop at the ended playlist of a rendition that has yet to get its new name.
     if (live_edge.broadcast().number() < broadcast_number) continue;
-    // A name that began after a pause has nothing to play before its first segment.
     const pb::LiveEdge& playlist = select_playlist(config, number, is_rewind);
+    const bool is_lowest = number + 1 == get_log_count(config);
+    // A name that began after a pause has nothing to play before its first segment.
     const bool is_returning =
         playlist.generation() > 0 && playlist.window().empty() && !source.window().empty() &&
-        number + 1 < get_log_count(config) &&
+        !is_lowest &&
         (live_edge.broadcast().ended() || playlist.first_sequence() > source.first_sequence());
-    if (live_edge.paused() || is_returning) {
+    std::optional<Variant> variant;
+    if (is_awaiting_viewers(config, number, live_edge)) {
+      // A rewind playlist would lack the past.
+      const bool is_offered =
+          (get_start_audience(config) == 1 && !is_rewind) || (is_lowest && source_count == 0);
+      if (is_offered && live_edge.idleness() == pb::IDLENESS_ON_AIR) {
+        variant = create_variant(
+            config, number, predict_playlist(config, number, live_edge.generation() + 1, source));
+      }
+    } else if (config.transcoding() == pb::TRANSCODING_ON_DEMAND &&
+               is_name_starting(config, live_edge, live_edge.generation())) {
+      variant = create_variant(config, number,
+                               predict_playlist(config, number, live_edge.generation(), source));
+    } else if (live_edge.paused() || is_returning) {
       // Primaries pause independently, but the ladder is only ever withdrawn from the top.
       variants.mutable_entries()->DeleteSubrange(source_count,
                                                  variants.entries_size() - source_count);
-    } else if (std::optional<Variant> variant = create_variant(config, number, playlist)) {
+    } else {
+      variant = create_variant(config, number, playlist);
+    }
+    if (variant) {
       pb::VariantList::Entry& entry = *variants.add_entries();
       entry.set_log_number(number);
       entry.set_name(std::move(variant->name));
@@ -61,6 +91,10 @@ pb::VariantList VariantReader::list_variants(const pb::ChannelConfig& config, bo
       entry.set_attributes(std::move(variant->attributes));
     }
     if (number == kSourceLog) source_count = variants.entries_size();
+  }
+  if (variants.entries().empty() &&
+      get_live_edge(config, get_log_count(config) - 1).idleness() == pb::IDLENESS_OFF_AIR) {
+    variants.set_is_off_air(true);
   }
   return variants;
 }
@@ -114,7 +148,8 @@ bool VariantReader::request_new_names(const pb::ChannelConfig& config) {
   const std::uint32_t broadcast_number = get_broadcast_number(config);
   for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
     const pb::LiveEdge& live_edge = get_live_edge(config, number);
-    if (live_edge.paused() || live_edge.broadcast().number() == broadcast_number) continue;
+    const bool is_shed = live_edge.paused() && live_edge.idleness() == pb::IDLENESS_NONE;
+    if (is_shed || live_edge.broadcast().number() == broadcast_number) continue;
     is_pending = true;
     Stream& stream = streams_.get_stream(config, number);
     if (!stream.awaits_barrier()) std::ignore = stream.issue_ticket();

@@ -8,6 +8,7 @@
 #include "codec/display.h"
 #include "codec/media_config.h"
 #include "codec/placeholder_tracks.h"
+#include "codec/rendition_format.h"
 #include "core/channel.h"
 #include "core/rendition_names.h"
 #include "source/sps.h"
@@ -93,12 +94,9 @@ std::uint64_t estimate_input_bitrate(const pb::ChannelConfig& config, const pb::
                                        video_bps + peaks.audio_bitrate_bps + kContainerBitrateBps);
   if (!codec::has_input_video(media.config())) return bitrate_bps;
   // Players rank variants by BANDWIDTH, and no rendition is a better picture than its source.
-  const codec::DisplaySize size = codec::get_display_size(video);
   for (LogNumber number = kSourceLog + 1; number < get_log_count(config); ++number) {
     const pb::RenditionConfig& rendition = get_rendition(config, number);
-    codec::DisplaySize canvas{1.0 * rendition.width(), 1.0 * rendition.height()};
-    if (codec::is_transposed(rendition.name(), size)) std::swap(canvas.width, canvas.height);
-    if (codec::is_upscaled(size, canvas)) continue;
+    if (codec::is_upscaled(video, rendition)) continue;
     bitrate_bps =
         std::max(bitrate_bps, add_margin(estimate_transcoded_bitrate(
                                   rendition, {.audio_bitrate_bps = peaks.audio_bitrate_bps})));
@@ -162,6 +160,23 @@ bool are_variants_known(const pb::ChannelConfig& config, const pb::LiveEdge& sou
                         bool is_rewind) {
   const int min_count = is_rewind || source.broadcast().ended() ? 1 : kMinSegmentCount;
   return config.codec() != pb::CODEC_H264 || source.window_size() >= min_count;
+}
+
+pb::LiveEdge predict_playlist(const pb::ChannelConfig& config, LogNumber number,
+                              std::uint32_t generation, const pb::LiveEdge& source) {
+  pb::LiveEdge playlist;
+  playlist.set_generation(generation);
+  if (find_last_media(source) == nullptr) return playlist;
+  *playlist.mutable_window() = source.window();
+  if (!codec::has_input_video(find_last_media(source)->config())) return playlist;
+  const pb::RenditionConfig& rendition = get_rendition(config, number);
+  for (pb::SegmentInfo& info : *playlist.mutable_window()) info.clear_size();
+  pb::SegmentMedia& media = *playlist.mutable_window()->rbegin()->mutable_media();
+  pb::VideoConfig& video = *media.mutable_config()->mutable_video();
+  media.clear_input_bitrate();
+  media.set_upscaled(codec::is_upscaled(video, rendition));
+  video = codec::predict_output(video, rendition, measure_peaks(source).fps);
+  return playlist;
 }
 
 std::optional<Variant> create_variant(const pb::ChannelConfig& config, LogNumber number,

@@ -19,6 +19,11 @@ namespace vmesh::delivery {
 [[nodiscard]] bool are_variants_known(const pb::ChannelConfig& config, const pb::LiveEdge& source,
                                       bool is_rewind);
 
+// Returns the playlist that the idle or starting rendition `number` would have, if it had encoded
+// the segments of `source` under the name `generation`.
+[[nodiscard]] pb::LiveEdge predict_playlist(const pb::ChannelConfig& config, LogNumber number,
+                                            std::uint32_t generation, const pb::LiveEdge& source);
+
 // Returns nullopt if find_unlisted_reason has a reason.
 [[nodiscard]] std::optional<Variant> create_variant(const pb::ChannelConfig& config,
                                                     LogNumber number,
