@@ -21,11 +21,11 @@ def read_metric(cluster, process, name):
 
 
 @contextlib.contextmanager
-def drop_delivery_packets():
+def drop_delivery_packets(hosts="0.0.0.0/0"):
     commands = [
         "add table ip delivery",
         "add chain ip delivery arrival { type filter hook prerouting priority 0; }",
-        "add rule ip delivery arrival udp dport 7200 drop",
+        f"add rule ip delivery arrival ip daddr {hosts} udp dport 7200 drop",
     ]
     subprocess.run(["nft", "; ".join(commands)], check=True)
     try:
@@ -57,6 +57,33 @@ def test_broadcast_needs_no_delivery_port_and_viewers_catch_up(cluster, stream):
     }
     expected_nice = min(os.getpriority(os.PRIO_PROCESS, node["pid"]) + 8, 19)
     assert nice_values["vmesh-delivery"] == nice_values["vmesh-http"] == expected_nice
+
+
+def test_joins_name_no_node_whose_delivery_port_is_blocked(unstarted_cluster):
+    cluster = unstarted_cluster.start(cabinet_sizes="1,1,1,1")
+    cluster.create_channel("final")
+
+    def list_offered_nodes(entry):
+        body = fetch_url(get_live_url(entry, "final/index.m3u8")).body or b""
+        return set(re.findall(r'PATHWAY-ID="([^"]+)"', body.decode()))
+
+    blocked_id = min(wait_until(lambda: list_offered_nodes(cluster.nodes[0]), "a join"))
+    blocked = cluster.get_process(blocked_id)
+    entries = [node for node in cluster.nodes if node["id"] != blocked_id]
+
+    def is_avoided():
+        list_offered_nodes(blocked)  # A node notices the silence once it has sent a message.
+        offers = [list_offered_nodes(entry) for entry in entries]
+        return all(len(offer) == 2 and blocked_id not in offer for offer in offers)
+
+    def has_event(name):
+        controllers = [process for process in cluster.processes if process["role"] == "controller"]
+        return any(cluster.read_events(controller["id"], name) for controller in controllers)
+
+    with drop_delivery_packets(blocked["host"]):
+        wait_until(lambda: is_avoided() and has_event("node_delivery_down"), "other nodes")
+    wait_until(lambda: has_event("node_delivery_up"), "the end of the silence")
+    wait_until(lambda: blocked_id in list_offered_nodes(entries[0]), "the node's return")
 
 
 def test_revocation_reaches_the_delivery_port(unstarted_cluster):

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "delivery/admission/set_router.h"
+#include <nlohmann/json.hpp>
+
+#include "delivery/admission/admission_token.h"
 #include "delivery/test_network.h"
 
 namespace vmesh::delivery {
@@ -21,9 +23,10 @@ class DeliverySetTest : public testing::Test {
  protected:
   static constexpr int kCabinetCount = 12;
 
-  void start_network(int region_count) {
+  void start_network(int region_count, int zone_count = kCabinetCount) {
     network_.emplace(kCabinetCount, 10, 1, [&](pb::NodeInfo& node) {
       node.set_region(fmt::format("r{}", std::stoi(node.cabinet().substr(1)) % region_count));
+      node.set_zone(fmt::format("z{}", std::stoi(node.cabinet().substr(1)) % zone_count));
       node.set_uplink_bps(25'000'000'000);
     });
     node_ids_ = network_->get_node_ids();
@@ -37,8 +40,8 @@ class DeliverySetTest : public testing::Test {
     for (const auto& [node_id, count] : viewer_counts_) network_->watch_segment(node_id, count);
     for (int step = 0; step < kStepCount; ++step) {
       while (std::ssize(request_ids) * kStepCount < join_count * (step + 1)) {
-        request_ids.push_back(network_->start_request(
-            node_ids_[next_index_++ * 7 % node_ids_.size()], ViewerRequest::Kind::kJoin, {}, ""));
+        request_ids.push_back(
+            network_->start_request(select_entry_node(), ViewerRequest::Kind::kJoin, {}, ""));
       }
       network_->run_for(100ms);
     }
@@ -50,14 +53,47 @@ class DeliverySetTest : public testing::Test {
       EXPECT_NE(TestNetwork::get_cabinet(target_id), TestNetwork::get_cabinet(backup_id));
       ++viewer_counts_[target_id];
       backup_ids_.insert(backup_id);
+      viewers_.push_back({target_id, backup_id, fmt::format("listed={}.{}", target_id, backup_id)});
     }
   }
+
+  const NodeId& select_entry_node() { return node_ids_[next_index_++ * 7 % node_ids_.size()]; }
+
+  // Each viewer polls its steering server once in 6 s, and follows the manifest.
+  void run_steering_interval() {
+    constexpr std::size_t kSegmentCount = 3;
+    for (std::size_t segment = 0; segment < kSegmentCount; ++segment) {
+      for (std::size_t index = segment; index < viewers_.size(); index += kSegmentCount) {
+        Viewer& viewer = viewers_[index];
+        network_->query = viewer.query + "&_HLS_pathway=" + viewer.node_id;
+        const auto manifest =
+            nlohmann::json::parse(*network_
+                                       ->wait_for_response(network_->start_request(
+                                           viewer.backup_id, ViewerRequest::Kind::kSteering))
+                                       .body);
+        const std::string url = manifest["RELOAD-URI"];
+        viewer = {manifest["PATHWAY-PRIORITY"][0], manifest["PATHWAY-PRIORITY"][1],
+                  url.substr(url.find('?') + 1)};
+      }
+      network_->query.clear();
+      viewer_counts_.clear();
+      for (const Viewer& viewer : viewers_) ++viewer_counts_[viewer.node_id];
+      run_segment(0);
+    }
+  }
+
+  struct Viewer {
+    NodeId node_id;
+    NodeId backup_id;
+    std::string query;  // Of its steering URL.
+  };
 
   std::optional<TestNetwork> network_;
   std::vector<NodeId> node_ids_;
   std::size_t next_index_ = 0;
   std::map<NodeId, std::uint32_t> viewer_counts_;
   std::set<NodeId> backup_ids_;
+  std::vector<Viewer> viewers_;
 };
 
 TEST_F(DeliverySetTest, TwoNodesServeAndBackUpAColdChannel) {
@@ -90,10 +126,10 @@ TEST_F(DeliverySetTest, GrowsWithTheAudienceAndShrinksAfterIt) {
   constexpr int kViewerCount = 3000;
   start_network(1);
   for (int index = 0; index < kViewerCount / 50; ++index) run_segment(50);
-  EXPECT_GE(viewer_counts_.size(), kViewerCount / SetRouter::kMemberViewerCount);
-  EXPECT_LE(viewer_counts_.size(), 2 * kViewerCount / SetRouter::kMemberViewerCount);
+  EXPECT_GE(viewer_counts_.size(), kViewerCount / SetMember::kMaxShare);
+  EXPECT_LE(viewer_counts_.size(), 2 * kViewerCount / SetMember::kMaxShare);
   for (const auto& [node_id, count] : viewer_counts_) {
-    EXPECT_LE(count, SetRouter::kMemberViewerCount * 11 / 10) << node_id;
+    EXPECT_LE(count, SetMember::kMaxShare * 11 / 10) << node_id;
   }
   for (int index = 0; index < 10; ++index) {
     viewer_counts_.clear();
@@ -104,17 +140,97 @@ TEST_F(DeliverySetTest, GrowsWithTheAudienceAndShrinksAfterIt) {
 
 TEST_F(DeliverySetTest, SpreadsARaidWithoutRefusal) {
   start_network(1);
-  constexpr int kJoinCount = 10'000;
-  run_segment(kJoinCount);
-  // An entry node routes its first 30 joins, and serves the rest. While joins are routed, a
-  // member's count of them decays with a time constant of 6 s, and it admits that many more.
-  constexpr double kRoutedJoinCount = 30;
-  const double entry_join_count = kJoinCount / static_cast<double>(node_ids_.size());
-  const double routing_duration_s = 2 * kRoutedJoinCount / entry_join_count;
-  const double max_count = SetRouter::kMemberViewerCount * (1 + routing_duration_s / 6) +
-                           entry_join_count - kRoutedJoinCount;
-  for (const auto& [node_id, count] : viewer_counts_) EXPECT_LE(count, max_count) << node_id;
-  EXPECT_LE(network_->max_peer_count, FanInAudit::kMaxPeerCount);
+  run_segment(10'000);
+  EXPECT_EQ(viewer_counts_.size(), node_ids_.size());
+  for (const auto& [node_id, count] : viewer_counts_) {
+    EXPECT_LE(count, SetMember::kMaxShare) << node_id;
+  }
+  // A node hears only from its cabinet, and from one relay of each other cabinet.
+  EXPECT_LE(network_->max_peer_count, kCabinetCount + 10U);
+}
+
+TEST_F(DeliverySetTest, SteeringShrinksTheSetAfterARaid) {
+  start_network(1);
+  run_segment(2400);
+  ASSERT_GT(viewer_counts_.size(), 100U);
+  viewers_.resize(viewers_.size() / 4);
+  for (int index = 0; index < 30; ++index) run_steering_interval();
+  // 600 viewers need 2 to 4 nodes. Those of a set of twice a router's size stay.
+  EXPECT_LE(viewer_counts_.size(), 12U);
+  for (const Viewer& viewer : viewers_) {
+    EXPECT_NE(TestNetwork::get_cabinet(viewer.node_id), TestNetwork::get_cabinet(viewer.backup_id));
+  }
+  const std::map<NodeId, std::uint32_t> counts = viewer_counts_;
+  for (int index = 0; index < 6; ++index) run_steering_interval();
+  EXPECT_EQ(viewer_counts_, counts);
+}
+
+TEST_F(DeliverySetTest, ViewersOfALostCabinetAndTheirNewBackupsStayNearTheSet) {
+  start_network(1);
+  for (int index = 0; index < 6; ++index) run_segment(40);
+  const std::string cabinet = TestNetwork::get_cabinet(viewer_counts_.begin()->first);
+  network_->update_nodes(
+      [&](pb::NodeInfo& node) { node.set_suppressed(node.cabinet() == cabinet); });
+  run_steering_interval();
+  std::set<NodeId> node_ids;
+  for (const Viewer& viewer : viewers_) node_ids.insert({viewer.node_id, viewer.backup_id});
+  EXPECT_LE(node_ids.size(), 3U);
+  for (const NodeId& node_id : node_ids) EXPECT_NE(TestNetwork::get_cabinet(node_id), cabinet);
+}
+
+TEST_F(DeliverySetTest, NodeAndBackupAreInDifferentZones) {
+  for (const int region_count : {1, kCabinetCount}) {
+    start_network(region_count, 3);
+    const auto get_zone = [](const NodeId& node_id) { return std::stoi(node_id.substr(1)) % 3; };
+    for (const int join_count : {40, 2400}) run_segment(join_count);
+    for (const Viewer& viewer : std::exchange(viewers_, {})) {
+      ASSERT_NE(get_zone(viewer.node_id), get_zone(viewer.backup_id));
+    }
+  }
+}
+
+TEST_F(DeliverySetTest, OffersNoNodeWhoseDeliveryPortIsSilent) {
+  start_network(1);
+  network_->update_nodes(
+      [](pb::NodeInfo& node) { node.set_delivery_unavailable(node.id() == "c4-n0"); });
+  network_->dead_nodes = {"c4-n0"};
+  std::erase(node_ids_, "c4-n0");
+  std::erase(node_ids_, "c4-n1");  // run_segment needs a count that is no multiple of 7.
+  for (const int join_count : {40, 2400}) run_segment(join_count);
+  EXPECT_FALSE(viewer_counts_.contains("c4-n0"));
+  EXPECT_FALSE(backup_ids_.contains("c4-n0"));
+  EXPECT_GT(backup_ids_.size(), 100U);
+}
+
+// The barrier of a channel stalls, and its viewers time out and join again, every second.
+TEST_F(DeliverySetTest, RejoinsDuringAStallReachNoFurtherNodeAndSendFewMessages) {
+  constexpr int kRejoinsPerSecond = 2400;
+  constexpr int kSecondCount = 8;
+  for (const int region_count : {1, kCabinetCount}) {
+    start_network(region_count);
+    viewer_counts_.clear();
+    for (int index = 0; index < 6; ++index) run_segment(40);
+    std::set<NodeId> asked_ids;
+    int request_count = 0;
+    network_->filter = [&](const NodeId& source, const SendMessage& send) {
+      const pb::DeliveryMessage& body = send.message.delivery();
+      request_count += static_cast<int>(body.has_admit_request());
+      if (body.has_barrier_request()) asked_ids.insert(source);
+      return !body.to_origin();
+    };
+    network_->query = format_admission_token(network_->config);
+    for (int step = 0; step < 10 * kSecondCount; ++step) {
+      if (step == 5 * kSecondCount) request_count = 0;  // The reserve is spent.
+      for (int index = 0; index < kRejoinsPerSecond / 10; ++index) {
+        network_->start_request(select_entry_node(), ViewerRequest::Kind::kJoin, {}, "");
+      }
+      network_->run_for(100ms);
+    }
+    // A healthy join sends up to 2 requests.
+    EXPECT_LE(request_count, 2.2 * kRejoinsPerSecond * kSecondCount / 2) << region_count;
+    // The members, with 2 substitutes in each region, and the relays above them.
+    EXPECT_LE(asked_ids.size(), 3U * kCabinetCount) << region_count;
+  }
 }
 
 TEST_F(DeliverySetTest, SkipsDeadMembersAndADeadRouter) {

@@ -230,13 +230,9 @@ TEST_F(PlaylistNamesTest, StoppingNodesRedirectNoViewerToEachOther) {
 TEST_F(PlaylistNamesTest, HttpsUrlsNameOnlyNodesWithCertificate) {
   network.is_secure = true;
   network.save_segments();
-  Directory& directory = network.get_node(kEdge).context.get_directory();
-  for (const NodeId& node_id : network.get_node_ids()) {
-    pb::NodeInfo node = *directory.find_node(node_id);
-    if (node_id != kEdge && node_id != "c1-n2") node.clear_https_port();
-    node.set_version(2);
-    directory.update_node(node);
-  }
+  network.update_nodes([](pb::NodeInfo& node) {
+    if (node.id() != kEdge && node.id() != "c1-n2") node.clear_https_port();
+  });
   for (int index = 0; index < 20; ++index) {
     EXPECT_THAT(*network.join_channel(kEdge).body,
                 testing::AllOf(HasSubstr("https://c1-n2:8443/"), Not(HasSubstr(":0/"))));

@@ -11,6 +11,7 @@ namespace {
 
 using Json = nlohmann::json;
 using testing::ElementsAre;
+using testing::Key;
 using testing::StartsWith;
 
 // The viewer's playlist lists c0-n0 and then c1-n0, which is the steering server.
@@ -29,7 +30,7 @@ class SteeringTest : public testing::Test {
   }
 
   ViewerResponse request_steering(const std::string& query) {
-    return create_steering_response(*cache.add_channel("final").nodes,
+    return create_steering_response(*cache.add_channel("final", plan).nodes, *plan,
                                     {.channel = "final", .query = query}, context.generate_token());
   }
 
@@ -40,25 +41,28 @@ class SteeringTest : public testing::Test {
   TestNetwork network{3, 1};
   Context& context = network.get_node("c1-n0").context;
   SteeringCache cache{context};
+  std::shared_ptr<SteeringPlan> plan = std::make_shared<SteeringPlan>();
 };
 
 TEST_F(SteeringTest, ChangeOfNodeStopOrDeletionWithdrawsSnapshot) {
   EXPECT_EQ(cache.find_snapshot(), nullptr);
-  const SteeringSnapshot& snapshot = cache.add_channel("final");
-  EXPECT_EQ(&cache.add_channel("final"), &snapshot);
+  const SteeringSnapshot& snapshot = cache.add_channel("final", plan);
+  EXPECT_EQ(&cache.add_channel("final", plan), &snapshot);
   suppress_node("c0-n0");
   EXPECT_EQ(cache.find_snapshot(), nullptr);
-  EXPECT_THAT(cache.add_channel("other").channels, ElementsAre("final", "other"));
+  EXPECT_THAT(cache.add_channel("other", plan).channels, ElementsAre(Key("other")));
+  EXPECT_THAT(cache.add_channel("final", plan).channels, ElementsAre(Key("final"), Key("other")));
   context.begin_stop();
   EXPECT_EQ(cache.find_snapshot(), nullptr);
-  EXPECT_FALSE(cache.add_channel("other").nodes->find_node("c1-n0")->is_available);
+  EXPECT_FALSE(cache.add_channel("other", plan).nodes->find_node("c1-n0")->is_available);
+  cache.add_channel("final", plan);
 
   pb::ChannelConfig config = *context.get_directory().find_channel("final");
   config.set_version(config.version() + 1);
   config.set_deleted(true);
   ASSERT_TRUE(context.get_directory().update_channel(config));
   EXPECT_EQ(cache.find_snapshot(), nullptr);
-  EXPECT_THAT(cache.add_channel("other").channels, ElementsAre("other"));
+  EXPECT_THAT(cache.add_channel("other", plan).channels, ElementsAre(Key("other")));
 }
 
 TEST_F(SteeringTest, KeepsViewerOnHealthyNode) {

@@ -145,6 +145,15 @@ void TestNetwork::update_config() {
   }
 }
 
+void TestNetwork::update_nodes(const std::function<void(pb::NodeInfo&)>& change) {
+  for (auto& [node_id, node] : nodes_) {
+    pb::NodeInfo info = *node->context.get_directory().find_node(node_id);
+    change(info);
+    info.set_version(info.version() + 1);
+    for (auto& [peer_id, peer] : nodes_) peer->context.get_directory().update_node(info);
+  }
+}
+
 void TestNetwork::save_segments(int count) {
   for (int index = 0; index < count; ++index) {
     auto segment = std::make_shared<pb::Segment>();
@@ -333,6 +342,13 @@ void TestNetwork::transmit_message(const NodeId& source, SendMessage send) {
   const bool is_remote = get_cabinet(source) != cabinet;
   const bool is_isolated =
       isolated_cabinets.contains(cabinet) || isolated_cabinets.contains(get_cabinet(source));
+  // A join passes between a node's own roles without a packet.
+  const pb::DeliveryMessage& body = send.message.delivery();
+  if (source == send.destination && (body.has_admit_request() || body.has_admit_reply())) {
+    --message_count;
+    packets_.emplace(now_, Packet{source, std::move(send)});
+    return;
+  }
   if (dead_nodes.contains(source) || dead_nodes.contains(send.destination) ||
       (is_remote && is_isolated) || (filter && !filter(source, send)) ||
       std::bernoulli_distribution(loss_probability)(random_)) {

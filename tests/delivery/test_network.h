@@ -97,6 +97,8 @@ class TestNetwork {
 
   // Publishes `config` to every node.
   void update_config();
+  // Applies `change` to each node's record, in every directory.
+  void update_nodes(const std::function<void(pb::NodeInfo&)>& change);
   // Each commits at the replicas that are not in `lagging_replicas`.
   void save_segments(int count = 1);
   // Saves the next segment of each of `numbers`, which excludes kLogId, in one batch.

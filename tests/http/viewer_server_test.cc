@@ -281,12 +281,16 @@ TEST_F(ViewerServerTest, AnswersSteeringFromSnapshotUntilDeletion) {
     return get_server().get_statistics().core_requests_total;
   };
   const Context context({}, 1, {});
+  const auto plan = std::make_shared<delivery::SteeringPlan>();
   get_server().set_steering_snapshot(std::make_shared<delivery::SteeringSnapshot>(
-      delivery::SteeringSnapshot{std::make_shared<delivery::SteeringNodes>(context), {"a"}, 0}));
+      delivery::SteeringSnapshot{std::make_shared<delivery::SteeringNodes>(context),
+                                 {{"a", {plan, true}}, {"signed", {plan, false}}},
+                                 0}));
   EXPECT_EQ(count_core_requests("/live/b/steering.json?listed=x.y"), 1);
   EXPECT_EQ(count_core_requests("/live/a/steering.json?listed=x.y"), 1);
+  EXPECT_EQ(count_core_requests("/live/signed/steering.json?listed=x.y"), 2);
   get_server().set_cache_generation(1);
-  EXPECT_EQ(count_core_requests("/live/a/steering.json?listed=x.y"), 2);
+  EXPECT_EQ(count_core_requests("/live/a/steering.json?listed=x.y"), 3);
 }
 
 TEST_F(ViewerServerTest, AnswersHeadAndOptionsWithoutBody) {

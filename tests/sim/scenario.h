@@ -81,7 +81,7 @@ struct Scenario {
   Duration network_delay{};  // One way. Jitter adds up to half as much.
   Duration disk_latency{};
   UplinkLoss uplink_loss;
-  std::size_t region_count = 0;  // 0 gives the nodes no region.
+  std::size_t region_count = 0;  // 0 leaves every node in the default region.
   double max_clock_rate = 1;  // Clocks run at between its inverse and this multiple of real time.
 };
 

@@ -12,11 +12,20 @@ using Kind = ViewerRequest::Kind;
 constexpr Duration kSegmentDuration = 2s;
 constexpr int kMaxRedirectCount = 5;
 
+constexpr double kRaidProbability = 0.2;
+constexpr int kRaidJoinCount = 24;
+
 ViewerRequest create_request(Kind kind, const RenditionKey& key, std::optional<Sequence> sequence) {
   return {.kind = kind,
           .channel = key.channel,
           .rendition = kind == Kind::kJoin ? "" : key.rendition,
           .sequence = sequence};
+}
+
+// Enough joins at one node to extend the channel's delivery set to every node.
+void send_raid(ViewerClient& client, const ViewerRequest& request) {
+  NodeHost& node = client.get_cluster().select_random_node();
+  for (int index = 0; index < kRaidJoinCount; ++index) client.send_request(node, request, {});
 }
 
 // Requests a recent part, a guessed one, or a playlist with or without parts.
@@ -242,8 +251,16 @@ void send_random_request(ViewerClient& client, const Probe& probe) {
   const std::size_t percentile = random.draw_index(100);
   ViewerRequest request = create_request(Kind::kPlaylist, key, {});
   request.is_playing = percentile >= 70;
-  if (percentile < 5) {
+  if (percentile < 3) {
     request = create_request(Kind::kJoin, key, {});
+  } else if (percentile < 4) {
+    request = create_request(Kind::kJoin, key, {});
+    if (random.draw_bool(kRaidProbability)) send_raid(client, request);
+  } else if (percentile < 5) {
+    request = create_request(Kind::kSteering, key, {});
+    for (const char* separator : {"listed=", "."}) {
+      request.query += separator + client.get_cluster().select_random_node().get_id();
+    }
   } else if (percentile >= 90) {
     request.rendition = strip_generation(key.rendition);  // A stock player keeps its first URL.
   } else if (percentile < 15) {

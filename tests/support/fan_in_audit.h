@@ -15,13 +15,17 @@ class FanInAudit {
   // Returns how many peers `node_id` has served for the channel in the last segment's time, or 0 if
   // `send` is no service. A refusal is none.
   std::size_t record_message(const NodeId& node_id, const SendMessage& send, MonotonicTime now) {
-    const pb::DeliveryMessage& body = send.message.delivery();
+    return record_message(node_id, send.destination, send.message, now);
+  }
+  std::size_t record_message(const NodeId& node_id, const NodeId& destination,
+                             const pb::Message& message, MonotonicTime now) {
+    const pb::DeliveryMessage& body = message.delivery();
     const bool is_service = body.has_notice() || body.has_push() || body.has_chunk_push() ||
                             body.has_barrier_reply() || body.has_fetch_reply() ||
-                            body.has_variant_list() || body.admit_reply().admitted();
-    if (!is_service || send.destination == node_id) return 0;
-    auto& times = service_times_[{node_id, send.message.channel_id()}];
-    if (times.insert_or_assign(send.destination, now).second) {
+                            body.admit_reply().is_pending() || body.admit_reply().admitted();
+    if (!is_service || destination == node_id) return 0;
+    auto& times = service_times_[{node_id, message.channel_id()}];
+    if (times.insert_or_assign(destination, now).second) {
       std::erase_if(times, [&](const auto& entry) { return now - entry.second > kWindow; });
     }
     return times.size();

@@ -14,4 +14,9 @@ inline constexpr std::size_t kMinZoneCount = 3;
   return node.zone().empty() ? node.cabinet() : node.zone();
 }
 
+// True if `node` may relay for other nodes, and be offered to viewers.
+[[nodiscard]] inline bool is_available(const pb::NodeInfo& node) {
+  return !node.suppressed() && !node.delivery_unavailable();
+}
+
 }  // namespace vmesh

@@ -201,17 +201,20 @@ void Connection::request_resource(std::string_view target, bool is_repeated) {
 ResponsePointer Connection::find_steering_response(const Resource& resource) {
   const delivery::SteeringSnapshot* snapshot = context_.steering_snapshot.get();
   if (resource.kind != ViewerRequest::Kind::kSteering || snapshot == nullptr ||
-      snapshot->deletion_count != context_.shared->cache_generation ||
-      (!resource.is_authorized && !snapshot->channels.contains(resource.channel))) {
+      snapshot->deletion_count != context_.shared->cache_generation) {
     return nullptr;
   }
+  const auto channel = snapshot->channels.find(resource.channel);
+  if (channel == snapshot->channels.end() || !(channel->second.is_public || resource.is_authorized))
+    return nullptr;
   const ViewerRequest request{.kind = resource.kind,
                               .channel = std::string(resource.channel),
                               .secure = resource.secure,
                               .query = std::string(resource.query)};
-  return render_response(
-      request, delivery::create_steering_response(*snapshot->nodes, request, context_.random()),
-      ContentKind::kSteering);
+  return render_response(request,
+                         delivery::create_steering_response(*snapshot->nodes, *channel->second.plan,
+                                                            request, context_.random()),
+                         ContentKind::kSteering);
 }
 
 bool Connection::refuse_new_viewer(const Resource& resource) {

@@ -86,6 +86,7 @@ void FleetMonitor::handle_report(const NodeId& node_id, const pb::NodeReport& re
   summary.set_disk_unavailable(report.disk_unavailable());
   *summary.mutable_disk_offer() = report.disk_offer();
   summary.set_cpu_overloaded(report.cpu_overloaded());
+  summary.set_delivery_unavailable(report.delivery_unavailable());
   summary.set_process_token(report.process_token());
   summary.set_drained(report.drained());
   summary.set_store_era(report.store_era());

@@ -89,6 +89,7 @@ void NodeService::register_node(const pb::ReportRequest& request) {
   pb::NodeInfo info = node;
   if (const auto* stored = mirror.find_node(node.id())) {
     info.set_suppressed(stored->record.info().suppressed());
+    info.set_delivery_unavailable(stored->record.info().delivery_unavailable());
     info.set_lifecycle(stored->record.info().lifecycle());
     if (stored->record.info().has_lifecycle_stamp()) {
       *info.mutable_lifecycle_stamp() = stored->record.info().lifecycle_stamp();

@@ -361,6 +361,12 @@ std::optional<RepairStep> update_node_health(pb::NodeRecord& record,
     record.set_suspected(true);
     return create_node_step(record, "node_suspected", penalty);
   }
+  if (is_heard && observation.delivery_unavailable != record.info().delivery_unavailable()) {
+    record.mutable_info()->set_delivery_unavailable(observation.delivery_unavailable);
+    return create_node_step(
+        record, observation.delivery_unavailable ? "node_delivery_down" : "node_delivery_up",
+        penalty);
+  }
   if (!record.info().suppressed() || record.info().lifecycle() != pb::LIFECYCLE_ACTIVE ||
       penalty >= kReusePenalty || !is_heard) {
     return std::nullopt;

@@ -29,7 +29,8 @@ struct NodeObservation {
   Duration report_age{};
   Duration record_age{};  // Time since the record last changed.
   Duration node_timeout{};
-  Duration max_down_timeout{};  // The longest time for which a repair waits for a down node.
+  Duration max_down_timeout{};        // The longest time for which a repair waits for a down node.
+  bool delivery_unavailable = false;  // As in the last report.
 };
 
 // Returns how long the node of `record`, which last changed `record_age` ago, has been marked down.

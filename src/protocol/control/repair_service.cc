@@ -125,7 +125,9 @@ void RepairService::repair_nodes() {
         record, {.report_age = state_.get_monitor().get_report_age(node_id),
                  .record_age = context_.get_time() - node.update_time,
                  .node_timeout = settings.node_timeout,
-                 .max_down_timeout = std::max(settings.replica_timeout, settings.merge_timeout)});
+                 .max_down_timeout = std::max(settings.replica_timeout, settings.merge_timeout),
+                 .delivery_unavailable =
+                     state_.get_monitor().get_node_state(node_id).summary.delivery_unavailable()});
     if (!step && is_leaving(node_id) &&
         context_.get_time() - node.update_time >= kMinRemovalDuration &&
         !state_.has_role(node_id)) {

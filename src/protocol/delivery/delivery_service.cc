@@ -83,8 +83,9 @@ DeliveryService::DeliveryService(Context& context, ChannelFinder& resolver,
       overload_(context),
       responder_(context, streams_, overload_),
       variant_reader_(context, streams_),
-      join_router_(context, streams_, overload_, variant_reader_,
-                   std::bind_front(&DeliveryService::serve_media, this)),
+      admission_(context, streams_, overload_, variant_reader_,
+                 std::bind_front(&DeliveryService::serve_media, this),
+                 std::bind_front(&SteeringCache::remove_channel, &steering_)),
       peer_limiter_(context) {}
 
 void DeliveryService::handle_request(const ViewerRequest& request) {
@@ -143,7 +144,7 @@ void DeliveryService::handle_tick() {
   if (sweep_throttle_.try_acquire(context_.get_time(), kSweepInterval)) {
     origin_.remove_expired();
     streams_.remove_expired();
-    join_router_.remove_expired();
+    admission_.remove_expired();
     peer_limiter_.remove_expired();
     access_.remove_expired();
   }
@@ -174,17 +175,18 @@ void DeliveryService::dispatch_request(const ViewerRequest& request,
     return;
   }
   if (request.kind == ViewerRequest::Kind::kSteering) {
-    context_.emit(create_steering_response(*steering_.add_channel(request.channel).nodes, request,
-                                           context_.generate_token()));
+    const SteeringPlanPointer plan = admission_.get_steering_plan(config);
+    context_.emit(create_steering_response(*steering_.add_channel(request.channel, plan).nodes,
+                                           *plan, request, context_.generate_token()));
     return;
   }
   if (request.kind == ViewerRequest::Kind::kJoin) {
     overload_.record_refusals(request.request_count - 1, request.secure);
-    join_router_.handle_join(request, config);
+    admission_.handle_join(request, config);
     return;
   }
   if (request.kind == ViewerRequest::Kind::kPlaylist && context_.is_draining() &&
-      join_router_.redirect_viewer(request, config)) {
+      admission_.redirect_viewer(request, config)) {
     return;
   }
   serve_media(request, config, arrival_time);
@@ -236,13 +238,11 @@ void DeliveryService::handle_resolution(const ViewerRequest& request, Resolution
 
 void DeliveryService::dispatch_message(const NodeId& source, const pb::ChannelConfig& config,
                                        pb::Message message) {
-  const pb::DeliveryMessage& body = message.delivery();
+  pb::DeliveryMessage& body = *message.mutable_delivery();
   if (body.has_admit_request()) {
-    join_router_.handle_admit_request(source, config, body.admit_request());
+    admission_.handle_request(source, config, body.admit_request());
   } else if (body.has_admit_reply()) {
-    join_router_.handle_reply(source, body.admit_reply());
-  } else if (body.has_variant_list()) {
-    join_router_.handle_variants(body.variant_list().token(), body.variant_list());
+    admission_.handle_reply(source, std::move(*body.mutable_admit_reply()));
   } else if (body.to_origin()) {
     origin_.handle_request(source, config, message.log_number(), body);
   } else {
@@ -276,11 +276,11 @@ bool DeliveryService::admit_request(const NodeId& source, const pb::ChannelConfi
                : peer_limiter_.admit_child(config.id(), source)) {
     return true;
   }
-  pb::DeliveryMessage reply = create_busy_reply(request, kFullRetryDelay);
   if (request.has_admit_request()) {
-    reply.mutable_admit_reply()->set_token(request.admit_request().token());
+    admission_.refuse_request(source, config.id(), request.admit_request());
+  } else {
+    send_message(context_, source, log_id, create_busy_reply(request, kFullRetryDelay));
   }
-  send_message(context_, source, log_id, std::move(reply));
   return false;
 }
 

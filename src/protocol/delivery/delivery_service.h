@@ -1,7 +1,7 @@
 #pragma once
 
 #include "delivery/access/access_controller.h"
-#include "delivery/admission/join_router.h"
+#include "delivery/admission/admission_service.h"
 #include "delivery/overload/overload_manager.h"
 #include "delivery/relay/origin.h"
 #include "delivery/relay/peer_limiter.h"
@@ -29,7 +29,7 @@ class DeliveryService {
   void filter_responses(std::vector<Effect>& effects) { access_.filter_responses(effects); }
   // At `time`, the log core got a heartbeat of a lease from `source`, or a reply to one.
   void handle_heartbeat(const NodeId& source, MonotonicTime time, bool has_release) {
-    join_router_.handle_heartbeat(source, time, has_release);
+    admission_.handle_heartbeat(source, time, has_release);
   }
   // Also called after the channel was deleted.
   void handle_channel_change(ChannelId channel_id);
@@ -84,7 +84,7 @@ class DeliveryService {
   AccessController access_{context_, streams_};
   MediaResponder responder_;
   VariantReader variant_reader_;
-  JoinRouter join_router_;
+  AdmissionService admission_;
   PeerLimiter peer_limiter_;
   Throttle sweep_throttle_;
 };

@@ -100,6 +100,7 @@ class LogCore::Services {
 
   [[nodiscard]] pb::NodeReport create_report() const {
     pb::NodeReport report = delivery_report_;
+    report.set_delivery_unavailable(is_delivery_port_silent_);
     replicas_.fill_report(report);
     transcoders_.fill_report(report);
     report.set_process_token(context_.get_process_token());

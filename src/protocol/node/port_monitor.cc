@@ -44,7 +44,7 @@ void PortMonitor::send_probe() {
   const pb::NodeInfo* node =
       probe_count_ == 0 ? context_.get_directory().find_node(last_source_) : nullptr;
   const pb::NodeInfo& self = context_.get_settings().self;
-  if (node == nullptr) node = delivery::select_remote_node(context_, {}, self.cabinet());
+  if (node == nullptr) node = delivery::select_remote_node(context_);
   if (node == nullptr) return timer_.schedule(now + kProbeDelay, kProbeDelay);
   pb::Message probe;
   probe.mutable_delivery()->mutable_barrier_request();

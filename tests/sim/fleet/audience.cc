@@ -1,6 +1,7 @@
 #include "sim/fleet/audience.h"
 
 #include <algorithm>
+#include <set>
 
 #include "core/digest.h"
 #include "sim/fleet/publisher.h"
@@ -16,9 +17,11 @@ constexpr Sequence kStepUpInterval = 5;  // In segments.
 // One element per tenth of the viewers.
 constexpr std::array<std::size_t, 10> kRenditionIndexes = {0, 1, 1, 1, 1, 2, 2, 2, 3, 3};
 
-std::string parse_first_host(const std::string& playlist) {
-  constexpr std::string_view kScheme = "\nhttp://";
-  const std::size_t offset = playlist.find(kScheme) + kScheme.size();
+constexpr std::string_view kScheme = "\nhttp://";
+
+// `offset` is that of a kScheme in `playlist`.
+std::string parse_host(const std::string& playlist, std::size_t offset) {
+  offset += kScheme.size();
   return playlist.substr(offset, playlist.find(':', offset) - offset);
 }
 
@@ -40,10 +43,16 @@ void Audience::join_channel(Shard& entry, std::size_t channel_index, bool replac
           std::max<Duration>(kRetryDelay, std::chrono::seconds(response.retry_after_s)),
           [=, this, &entry] { join_channel(entry, channel_index, replaces_viewer); });
     }
-    NodeHost& node = fleet_.get_node_by_host(parse_first_host(*response.body));
-    const Shard& target = fleet_.get_shard(node.get_address());
+    const std::string& body = *response.body;
+    NodeHost* node = &fleet_.get_node_by_host(parse_host(body, body.find(kScheme)));
+    NodeHost* backup = &fleet_.get_node_by_host(parse_host(body, body.rfind(kScheme)));
+    require(backup->get_info().cabinet() != node->get_info().cabinet(), "P30",
+            "node={} has its backup={} in its own cabinet", node->get_id(), backup->get_id());
+    if (fleet_.get_shard(node->get_address()).is_lost()) node = std::exchange(backup, nullptr);
+    const Shard& target = fleet_.get_shard(node->get_address());
     if (&target != &entry && !replaces_viewer) ++totals.remote_viewer_count;
-    entry.post_task(target, [=, this, &node] { add_viewer(node, channel_index, replaces_viewer); });
+    entry.post_task(target,
+                    [=, this] { add_viewer(*node, backup, channel_index, replaces_viewer); });
   };
   entry.get_environment()
       .get_random()
@@ -51,7 +60,8 @@ void Audience::join_channel(Shard& entry, std::size_t channel_index, bool replac
       ->send_viewer_request({.channel = format_channel_name(channel_index)}, handle_response);
 }
 
-void Audience::add_viewer(NodeHost& node, std::size_t channel_index, bool replaces_viewer) {
+void Audience::add_viewer(NodeHost& node, NodeHost* backup, std::size_t channel_index,
+                          bool replaces_viewer) {
   const Shard& shard = fleet_.get_shard(node.get_address());
   Environment& environment = shard.get_environment();
   Cabinet& cabinet = cabinets_[shard.get_index()];
@@ -59,11 +69,10 @@ void Audience::add_viewer(NodeHost& node, std::size_t channel_index, bool replac
   const std::size_t rendition_index = environment.get_random().draw_element(kRenditionIndexes);
   Follower& follower = cabinet.followers[{node.get_address(), channel_index, rendition_index}];
   if (replaces_viewer) {
-    Follower*& viewer =
-        cabinet.viewers[environment.get_random().draw_index(cabinet.viewers.size())];
-    --std::exchange(viewer, &follower)->viewer_count;
+    Viewer& viewer = cabinet.viewers[environment.get_random().draw_index(cabinet.viewers.size())];
+    --std::exchange(viewer, {&follower, backup}).follower->viewer_count;
   } else {
-    cabinet.viewers.push_back(&follower);
+    cabinet.viewers.push_back({&follower, backup});
   }
   node.add_viewer_start();
   ++follower.viewer_count;
@@ -160,12 +169,25 @@ std::vector<double> Audience::list_egress_bps() const {
   return rates;
 }
 
-std::vector<std::size_t> Audience::list_watched_channels(std::size_t cabinet_index) const {
-  std::vector<std::size_t> indexes;
-  for (const Follower* viewer : cabinets_[cabinet_index].viewers) {
-    indexes.push_back(viewer->channel_index);
+void Audience::fail_over_viewers(std::size_t cabinet_index, Duration max_delay) {
+  for (const Viewer& viewer : cabinets_[cabinet_index].viewers) {
+    Environment& environment = fleet_.get_shard(viewer.backup->get_address()).get_environment();
+    environment.schedule(environment.get_random().draw_duration(0s, max_delay), [this, viewer] {
+      add_viewer(*viewer.backup, nullptr, viewer.follower->channel_index,
+                 /*replaces_viewer=*/false);
+    });
   }
-  return indexes;
+}
+
+std::size_t Audience::count_serving_nodes(std::size_t channel_index) const {
+  std::set<const NodeHost*> nodes;
+  for (const Cabinet& cabinet : cabinets_) {
+    for (const auto& [key, follower] : cabinet.followers) {
+      if (follower.channel_index == channel_index && follower.viewer_count > 0)
+        nodes.insert(follower.node);
+    }
+  }
+  return nodes.size();
 }
 
 }  // namespace vmesh::sim::fleet

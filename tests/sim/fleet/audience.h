@@ -34,11 +34,12 @@ class Audience {
   void join_channel(Shard& entry, std::size_t channel_index, bool replaces_viewer);
 
   // Each only while the fleet is not running.
+  // Moves each viewer of a lost cabinet to its backup within `max_delay`, as a player does.
+  void fail_over_viewers(std::size_t cabinet_index, Duration max_delay);
+  [[nodiscard]] std::size_t count_serving_nodes(std::size_t channel_index) const;
   [[nodiscard]] Totals take_totals();  // Omits lost cabinets.
   // Returns the bits per second that each running node sends to viewers.
   [[nodiscard]] std::vector<double> list_egress_bps() const;
-  // Returns the channel index of each viewer that the cabinet serves.
-  [[nodiscard]] std::vector<std::size_t> list_watched_channels(std::size_t cabinet_index) const;
 
  private:
   struct Follower {
@@ -50,9 +51,13 @@ class Audience {
     bool is_fetching = false;  // It stops at the first segment that no viewer needs.
     MonotonicTime advance_time;
   };
+  struct Viewer {
+    Follower* follower = nullptr;
+    NodeHost* backup = nullptr;  // Null once the viewer has moved there.
+  };
   struct Cabinet {
     std::map<std::tuple<Address, std::size_t, std::size_t>, Follower> followers;
-    std::vector<Follower*> viewers;  // One element per viewer.
+    std::vector<Viewer> viewers;
     Totals totals;
   };
   struct Channel {
@@ -60,7 +65,8 @@ class Audience {
     std::map<std::pair<std::size_t, Sequence>, std::uint64_t> segment_hashes;  // By rendition.
   };
 
-  void add_viewer(NodeHost& node, std::size_t channel_index, bool replaces_viewer);
+  void add_viewer(NodeHost& node, NodeHost* backup, std::size_t channel_index,
+                  bool replaces_viewer);
   // Retries until the status is 200, and steps down from a withdrawn rendition.
   void send_request(Follower& follower, ViewerRequest::Kind kind, std::optional<Sequence> sequence);
   void handle_segment(Follower& follower, Sequence sequence, const std::string& body);

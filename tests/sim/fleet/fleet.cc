@@ -48,7 +48,7 @@ Fleet::Fleet(const Scenario& scenario, std::uint64_t uplink_bps, std::uint64_t s
     for (std::uint32_t slot = 0; slot < scenario.topology.nodes_per_cabinet; ++slot) {
       settings.self = create_node_info(index, slot);
       settings.self.set_uplink_bps(uplink_bps);
-      if (scenario.region_count > 0) {
+      if (scenario.region_count > 1) {
         settings.self.set_region(fmt::format("r{}", index % scenario.region_count));
       }
       auto node = std::make_unique<NodeHost>(shard.context_, settings, shard);

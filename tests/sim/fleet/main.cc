@@ -30,7 +30,8 @@ int run_command(int argument_count, char** argument_values) {
       ->check(CLI::Range(0, 100'000));
   app.add_option("--viewers", options.viewer_count, "0 selects 133,334 per cabinet")
       ->check(CLI::Range(0, 1'000'000'000));
-  app.add_option("--regions", options.region_count, "0 gives the nodes no region");
+  app.add_option("--regions", options.region_count)->check(CLI::Range(1, 250));
+  app.add_option("--raid-viewers", options.raid_viewer_count, "They join a cold channel in 4 s");
   app.add_option("--ramp-s", options.ramp_s)->check(CLI::Range(1, 3600));
   app.add_option("--uplink-gbps", options.uplink_gbps)->check(CLI::Range(0.1, 1000.0));
   app.add_flag("--cabinet-loss,!--no-cabinet-loss", options.loses_cabinet);

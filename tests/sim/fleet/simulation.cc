@@ -18,8 +18,10 @@ using Json = nlohmann::ordered_json;
 // Bitrates and uplinks are this many times lower than in production.
 constexpr std::uint64_t kBitrateDivisor = 750;
 constexpr std::uint64_t kSourceBps = 6'000'000 / kBitrateDivisor;
-constexpr double kMeanViewerMbps = 2.4;           // With the rendition weights of Audience.
-constexpr double kMaxUnrefusedUtilization = 0.7;  // P15.
+constexpr double kMeanViewerMbps = 2.4;  // With the rendition weights of Audience.
+// P15 allows shedding from 70% on. Refusals come later, so the default of 80% is checked too.
+constexpr double kMaxUnshedUtilization = 0.7;
+constexpr double kMaxUnrefusedUtilization = 0.84;
 constexpr double kMeanSessionSeconds = 600;
 constexpr std::size_t kCreationClientCount = 64;
 constexpr std::size_t kLostCabinetIndex = 0;
@@ -29,6 +31,7 @@ constexpr Duration kPhaseTimeout = 60s;
 constexpr Duration kSegmentDuration = 2s;
 constexpr Duration kSettlingDuration = 3s;  // The subscriptions of the ramp's joins lapse.
 constexpr Duration kSteadyDuration = 4s;
+constexpr Duration kRaidDuration = 4s;
 constexpr Duration kClientTimeout = 600ms;
 constexpr Duration kLossDuration = 8s;
 constexpr Duration kMaxWait = 4s;  // P9.
@@ -55,7 +58,7 @@ class Simulation {
         random_(options.seed),
         fleet_(scenario_, static_cast<std::uint64_t>(options.uplink_gbps * 1e9 / kBitrateDivisor),
                random_.draw_bits(), options.thread_count),
-        meter_(fleet_),
+        meter_(fleet_, bitrates_bps_),
         audience_(fleet_, scenario_, bitrates_bps_),
         acquisitions_(fleet_.get_shards().size()) {
     for (std::size_t rank = 1; rank <= options.topology.channel_count; ++rank) {
@@ -81,6 +84,7 @@ class Simulation {
     start_publishers();
     start_viewers();
     report["steady"] = measure_steady_state();
+    if (options_.raid_viewer_count > 0) report["raid"] = measure_raid();
     if (options_.loses_cabinet) report["cabinet_loss"] = measure_cabinet_loss();
     if (options_.get_freed_bytes) report["heap_mib"] = measure_memory();
     return report;
@@ -199,7 +203,7 @@ class Simulation {
       if (shard->is_lost()) continue;
       for (const NodeHost* node : shard->get_nodes()) {
         constexpr double kScale = kBitrateDivisor / 1e9;
-        const double pushed_bps = meter_.get_pushed_bps(node->get_address(), bitrates_bps_);
+        const double pushed_bps = meter_.get_pushed_bps(node->get_address());
         double& viewer_rate = viewer_gbps[total_gbps.size()];
         total_gbps.push_back(kScale * (viewer_rate + pushed_bps));
         viewer_rate *= kScale;
@@ -217,12 +221,16 @@ class Simulation {
     const Audience::Totals totals = audience_.take_totals();
     const double capacity_mbps =
         1e3 * options_.uplink_gbps * static_cast<double>(audience_.list_egress_bps().size());
-    const double utilization =
-        kMeanViewerMbps * static_cast<double>(options_.viewer_count) / capacity_mbps;
+    const double utilization = kMeanViewerMbps * static_cast<double>(viewer_count_) / capacity_mbps;
     require(utilization >= kMaxUnrefusedUtilization ||
-                (totals.viewer_count == options_.viewer_count && totals.refusal_count == 0),
+                (totals.viewer_count == viewer_count_ && totals.refusal_count == 0),
             "P15", "viewer_count={}, refusal_count={}, expected {} viewers", totals.viewer_count,
-            totals.refusal_count, options_.viewer_count);
+            totals.refusal_count, viewer_count_);
+    require(utilization >= kMaxUnshedUtilization || totals.stepped_down_viewer_count == 0, "P15",
+            "{} viewers lost their rendition at utilization={:.2f}",
+            totals.stepped_down_viewer_count, utilization);
+    require(meter_.get_max_fan_in() <= FanInAudit::kMaxPeerCount, "P28",
+            "a node served {} peers for one channel", meter_.get_max_fan_in());
     require(totals.max_wait <= kMaxWait, "P9", "a viewer waited {:.3f} s for a segment",
             to_seconds(totals.max_wait));
     Json report = {{"viewers", totals.viewer_count},
@@ -230,7 +238,9 @@ class Simulation {
                    {"viewers_stepped_down", totals.stepped_down_viewer_count},
                    {"refusals", totals.refusal_count},
                    {"followers", totals.follower_count},
-                   {"max_segment_interval_s", to_seconds(totals.max_wait)}};
+                   {"max_segment_interval_s", to_seconds(totals.max_wait)},
+                   {"max_fan_in", meter_.get_max_fan_in()},
+                   {"join_peers", summarize_values(meter_.count_join_peers())}};
     report.update(summarize_egress());
     report.update(meter_.create_report());
     meter_.reset();
@@ -244,14 +254,28 @@ class Simulation {
     return summarize_phase();
   }
 
+  Json measure_raid() {
+    report_progress("raiding");
+    const std::size_t channel_index = options_.topology.channel_count - 1;
+    for (std::uint64_t index = 0; index < options_.raid_viewer_count; ++index) {
+      schedule_join(channel_index, /*replaces_viewer=*/false, kRaidDuration);
+    }
+    viewer_count_ += options_.raid_viewer_count;
+    Json report;
+    for (Duration elapsed{}; elapsed <= kRaidDuration; elapsed += 1s) {
+      report["serving_nodes_by_second"].push_back(audience_.count_serving_nodes(channel_index));
+      run_with_churn(1s);
+    }
+    report.update(summarize_phase());
+    return report;
+  }
+
   void reconnect_clients() {
     for (std::size_t index = 0; index < options_.topology.channel_count; ++index) {
       if (!publishers_[index].get_shard().is_lost()) continue;
       publishers_.emplace_back(draw_cabinet(), publishers_[index].get_session());
     }
-    for (const std::size_t channel_index : audience_.list_watched_channels(kLostCabinetIndex)) {
-      schedule_join(channel_index, /*replaces_viewer=*/false, 1s);
-    }
+    audience_.fail_over_viewers(kLostCabinetIndex, 1s);
   }
 
   Json measure_cabinet_loss() {
@@ -305,6 +329,7 @@ class Simulation {
   }
 
   const Options& options_;
+  std::uint64_t viewer_count_ = options_.viewer_count;
   std::vector<std::uint64_t> bitrates_bps_{kSourceBps, kSourceBps / 2, kSourceBps / 4,
                                            kSourceBps / 8};
   Scenario scenario_;

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <numeric>
 
 namespace vmesh::sim::fleet {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+constexpr std::uint64_t kSegmentSeconds = 2;
 
 const google::protobuf::FieldDescriptor* get_kind(const pb::Message& message) {
   const auto find_field = [](const auto& body) {
@@ -28,32 +31,56 @@ Json summarize_values(const std::vector<double>& values) {
           {"max", round_to_tenths(std::ranges::max(values))}};
 }
 
-TrafficMeter::TrafficMeter(const Fleet& fleet) : fleet_(fleet) {
+TrafficMeter::TrafficMeter(const Fleet& fleet, std::vector<std::uint64_t> bitrates_bps)
+    : fleet_(fleet),
+      bitrates_bps_(std::move(bitrates_bps)),
+      histories_(fleet.get_processes().size()) {
   reset();
   for (const auto& shard : fleet.get_shards()) {
-    shard->get_context().observe_message = [this](const Process& source, const Process& destination,
-                                                  const pb::Message& message, std::size_t size) {
-      Sender& sender = senders_[source.get_address()];
-      ++sender.message_counts[destination.get_address()];
-      ++sender.kind_counts[get_kind(message)];
-      sender.byte_count += size;
-      const auto count_segment = [&] {
-        if (source.get_info().cabinet() != destination.get_info().cabinet()) {
-          ++sender.remote_segment_count;
-        }
-      };
-      const auto count_push = [&](LogNumber number) {
-        sender.pushed_logs.emplace(destination.get_address(), LogId{message.channel_id(), number});
-        count_segment();
-      };
-      const pb::DeliveryMessage& body = message.delivery();
-      if (body.fetch_reply().has_segment()) count_segment();
-      if (body.has_push()) count_push(message.log_number());
-      for (const pb::RenditionNotice& notice : body.notice().renditions()) {
-        if (notice.has_segment()) count_push(notice.log_number());
-      }
-    };
+    shard->get_context().observe_message = std::bind_front(&TrafficMeter::record_message, this);
   }
+}
+
+void TrafficMeter::record_message(const Process& source, const Process& destination,
+                                  const pb::Message& message, std::size_t size) {
+  Sender& sender = senders_[source.get_address()];
+  ++sender.message_counts[destination.get_address()];
+  ++sender.kind_counts[get_kind(message)];
+  sender.byte_count += size;
+  if (!message.has_delivery() || &source == &destination) return;
+  const pb::DeliveryMessage& body = message.delivery();
+  History& history = histories_[source.get_address()];
+  if (body.has_admit_request() || body.has_admit_reply()) {
+    history.join_peers.insert(destination.get_address());
+  }
+  history.max_fan_in = std::max(history.max_fan_in,
+                                history.fan_in.record_message(source.get_id(), destination.get_id(),
+                                                              message, fleet_.get_time()));
+  const bool is_remote = source.get_info().cabinet() != destination.get_info().cabinet();
+  const auto record_push = [&](LogNumber number) {
+    sender.pushed_logs.emplace(destination.get_address(), LogId{message.channel_id(), number});
+    fleet_.get_node_by_host(source.get_info().host())
+        .add_viewer_bytes(kSegmentSeconds * bitrates_bps_.at(number - kSourceLog) / 8);
+    if (is_remote) ++sender.remote_segment_count;
+  };
+  if (body.has_push()) record_push(message.log_number());
+  for (const pb::RenditionNotice& notice : body.notice().renditions()) {
+    if (notice.has_segment()) record_push(notice.log_number());
+  }
+  if (body.fetch_reply().has_segment() && is_remote) ++sender.remote_segment_count;
+}
+
+std::vector<double> TrafficMeter::count_join_peers() const {
+  std::vector<double> counts;
+  for (std::size_t address = 0; address + fleet_.get_controllers().size() < histories_.size();
+       ++address) {
+    counts.push_back(static_cast<double>(histories_[address].join_peers.size()));
+  }
+  return counts;
+}
+
+std::size_t TrafficMeter::get_max_fan_in() const {
+  return std::ranges::max_element(histories_, {}, &History::max_fan_in)->max_fan_in;
 }
 
 void TrafficMeter::reset() {
@@ -68,11 +95,10 @@ Json TrafficMeter::create_report() const {
           {"controller", summarize_processes(node_count, senders_.size())}};
 }
 
-double TrafficMeter::get_pushed_bps(Address address,
-                                    const std::vector<std::uint64_t>& bitrates_bps) const {
+double TrafficMeter::get_pushed_bps(Address address) const {
   std::uint64_t total_bps = 0;
   for (const auto& [receiver, log_id] : senders_[address].pushed_logs) {
-    if (receiver != address) total_bps += bitrates_bps.at(log_id.number - kSourceLog);
+    total_bps += bitrates_bps_.at(log_id.number - kSourceLog);
   }
   return static_cast<double>(total_bps);
 }

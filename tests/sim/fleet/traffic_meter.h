@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sim/fleet/fleet.h"
+#include "support/fan_in_audit.h"
 
 namespace vmesh::sim::fleet {
 
@@ -16,7 +17,9 @@ namespace vmesh::sim::fleet {
 // Counts the peer messages of every process. Use it only while the fleet is not running.
 class TrafficMeter {
  public:
-  explicit TrafficMeter(const Fleet& fleet);
+  // Charges each pushed segment to its sender's egress. `bitrates_bps` has one element per
+  // rendition.
+  TrafficMeter(const Fleet& fleet, std::vector<std::uint64_t> bitrates_bps);
   TrafficMeter(const TrafficMeter&) = delete;
   TrafficMeter& operator=(const TrafficMeter&) = delete;
 
@@ -25,9 +28,11 @@ class TrafficMeter {
   [[nodiscard]] nlohmann::ordered_json create_report() const;
 
   // Returns the bits per second of the renditions that the node has pushed since the last reset.
-  // `bitrates_bps` has one element per rendition.
-  [[nodiscard]] double get_pushed_bps(Address address,
-                                      const std::vector<std::uint64_t>& bitrates_bps) const;
+  [[nodiscard]] double get_pushed_bps(Address address) const;
+  // Each is since the start, per node: its peers in joins, and the most it has served for a
+  // channel.
+  [[nodiscard]] std::vector<double> count_join_peers() const;
+  [[nodiscard]] std::size_t get_max_fan_in() const;
 
  private:
   struct Sender {
@@ -38,10 +43,20 @@ class TrafficMeter {
     std::map<const google::protobuf::FieldDescriptor*, std::uint64_t> kind_counts;
   };
 
+  struct History {
+    std::set<Address> join_peers;
+    FanInAudit fan_in;
+    std::size_t max_fan_in = 0;
+  };
+
+  void record_message(const Process& source, const Process& destination, const pb::Message& message,
+                      std::size_t size);
   [[nodiscard]] nlohmann::ordered_json summarize_processes(std::size_t begin,
                                                            std::size_t end) const;
 
   const Fleet& fleet_;
+  std::vector<std::uint64_t> bitrates_bps_;
+  std::vector<History> histories_;  // By address.
   MonotonicTime start_time_;
   std::vector<Sender> senders_;  // By address.
 };

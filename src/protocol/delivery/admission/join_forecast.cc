@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kMeasurementDelay = 2500ms;  // Until a new viewer shows in the utilization.
 constexpr Duration kStartDelay = 1s;            // From a join to the request for its first segment.
+constexpr Duration kStartRatioTimeConstant = 5s;
 // Added to the counts of starts and joins, so that a few abandoned joins change little.
 constexpr double kPriorJoinCount = 3;
 
@@ -20,11 +21,11 @@ void JoinForecast::advance_time(MonotonicTime now) {
     return std::exp(-to_seconds(elapsed) / to_seconds(time_constant));
   };
   const double due_count = new_join_count_ * (1 - compute_decay(kStartDelay));
-  const double decay = compute_decay(kMeasurementDelay);
+  const double decay = compute_decay(kStartRatioTimeConstant);
   new_join_count_ -= due_count;
   due_join_count_ = (due_join_count_ + due_count) * decay;
   start_count_ *= decay;
-  egress_bps_ *= decay;
+  egress_bps_ *= compute_decay(kMeasurementDelay);
 }
 
 void JoinForecast::add_join(double bitrate_bps) {

@@ -1,176 +1,171 @@
 #include "delivery/admission/set_router.h"
 
 #include <algorithm>
-#include <cmath>
+#include <memory>
 
-#include "core/channel.h"
-#include "delivery/relay/messages.h"
+#include "delivery/admission/member_selection.h"
+#include "delivery/admission/set_member.h"
 
 namespace vmesh::delivery {
 namespace {
 
-constexpr std::size_t kMaxSearchCount = 16384;
-constexpr std::size_t kMaxAttemptCount = 6;
-constexpr std::size_t kDrawCount = 8;
-// Leaves the entry node time for its other candidates.
-constexpr Duration kSearchTimeout = 350ms;
-constexpr Duration kVariantsTimeout = 1s;
-constexpr Duration kSilenceLifetime = 3s;
-constexpr Duration kSetLifetime = 300s;
-constexpr double kGrowthFactor = 1.25;
-constexpr double kMinShrinkFactor = 0.75;
-// Until then, members that have few viewers are new ones.
-constexpr Duration kShrinkDelay = 10s;
-// A busy member may be more loaded than the entry node by this much for each attempt. A channel
-// with a small set gains most from staying in it, so large sets give way first.
-constexpr double kAttemptLoadMargin = 0.02;
-constexpr double kSmallSetLoadMargin = 0.2;
+constexpr Duration kMaxSearchTimeout = 1s;
+constexpr Duration kRelocationTimeout = 400ms;
+constexpr Duration kProbeInterval = 500ms;
+constexpr double kMinProbingLoad = 0.45;
+// The viewers of a member that is this much above the reference load get more backups.
+constexpr double kHighLoadMargin = 0.25;
+constexpr std::size_t kHighLoadBackupFactor = 3;
 
 }  // namespace
 
 void SetRouter::route_join(const NodeId& source, const pb::ChannelConfig& config,
                            const pb::AdmitRequest& request) {
-  Search search{source, config.id(), request, context_.get_time()};
-  if (searches_.size() >= kMaxSearchCount) return send_reply(search, {});
-  pb::AdmitReply pending;
-  pending.set_is_pending(true);
-  send_reply(search, pending);
-  const std::uint64_t token = context_.generate_token();
-  search.timer =
-      std::make_unique<Timer>(context_.get_timers(), [this, token] { handle_timeout(token); });
-  searches_.emplace(token, std::move(search));
-  advance_search(token);
-}
-
-void SetRouter::handle_reply(const NodeId& source, const pb::AdmitReply& reply) {
-  const auto entry = searches_.find(reply.token());
-  if (entry == searches_.end()) return;
-  Search& search = entry->second;
-  if (search.is_admitted || search.asked_ids.back() != source) return;
-  update_size(search, reply);
-  if (!reply.admitted()) return advance_search(reply.token());
-  pb::AdmitReply admission = reply;
-  admission.set_node_id(source);
-  admission.set_backup_id(search.backup_id);
-  send_reply(search, std::move(admission));
-  search.is_admitted = true;
-  search.timer->schedule(search.start_time + kVariantsTimeout, kVariantsTimeout);
-  if (search.has_variants) searches_.erase(entry);
-}
-
-void SetRouter::handle_variants(const pb::VariantList& variants) {
-  const auto entry = searches_.find(variants.token());
-  if (entry == searches_.end()) return;
-  Search& search = entry->second;
-  pb::DeliveryMessage message;
-  *message.mutable_variant_list() = variants;
-  message.mutable_variant_list()->set_token(search.request.token());
-  send_message(context_, search.entry_id, {search.channel_id, kSourceLog}, std::move(message));
-  search.has_variants = true;
-  if (search.is_admitted) searches_.erase(entry);
+  const ChannelId channel_id = config.id();
+  if (client_.is_full()) {
+    return send_admit_reply(context_, source, channel_id, peers_.create_reply(request));
+  }
+  if (request.role() == pb::AdmitRequest::ROLE_ROUTER && !request.is_rejoin() &&
+      !request.is_relocation()) {
+    const Directory::CabinetMap& cabinets = context_.get_directory().get_cabinets();
+    const auto cabinet = cabinets.find(context_.get_settings().self.cabinet());
+    sizes_[channel_id].record_join(sets_.get_set(config),
+                                   cabinet == cabinets.end() ? 1 : cabinet->second.size(),
+                                   context_.get_time());
+  }
+  const auto join = std::make_shared<Join>(Join{request, peers_.get_reference_load()});
+  client_.start_search(
+      {.channel_id = channel_id,
+       .timeout = request.is_relocation()
+                      ? kRelocationTimeout
+                      : std::min<Duration>(std::chrono::milliseconds(request.variants_timeout_ms()),
+                                           kMaxSearchTimeout),
+       .needs_variants = !request.is_relocation(),
+       .select_attempt =
+           [this, join](const pb::ChannelConfig& current_config,
+                        const std::vector<Attempt>& attempts,
+                        AdmissionClient::Allowance allowance) {
+             MemberSelection selection(context_, peers_, sets_.get_set(current_config),
+                                       sizes_[current_config.id()], join->request,
+                                       join->reference_load, attempts, allowance);
+             std::optional<Attempt> attempt = selection.select_attempt(join->has_met_full_member);
+             if (attempt)
+               join->positions[attempt->node_id] = selection.get_position(attempt->node_id);
+             return attempt;
+           },
+       .observe_reply =
+           [this, channel_id, join](const Attempt& attempt, const pb::AdmitReply& reply) {
+             update_size(channel_id, *join, attempt, reply);
+           },
+       .finish =
+           [this, source, channel_id, join](pb::AdmitReply* admission, bool has_timed_out) {
+             join->is_finished = true;
+             // The sender's own timeout follows, and tells the viewer the true cause.
+             if (admission == nullptr && has_timed_out) return;
+             send_admit_reply(context_, source, channel_id,
+                              create_final_reply(channel_id, join->request, admission));
+           }});
+  if (!join->is_finished && source != context_.get_node_id()) {
+    pb::AdmitReply reply = peers_.create_reply(request);
+    reply.set_is_pending(true);
+    send_admit_reply(context_, source, channel_id, std::move(reply));
+  }
+  probe_loads(config);
 }
 
 void SetRouter::remove_expired() {
-  const MonotonicTime now = context_.get_time();
-  std::erase_if(sets_,
-                [&](const auto& entry) { return now - entry.second.use_time >= kSetLifetime; });
-  std::erase_if(silence_times_,
-                [&](const auto& entry) { return now - entry.second >= kSilenceLifetime; });
+  std::erase_if(sizes_,
+                [&](const auto& entry) { return entry.second.has_expired(context_.get_time()); });
 }
 
-void SetRouter::advance_search(std::uint64_t token) {
-  const MonotonicTime now = context_.get_time();
-  Search& search = searches_.at(token);
-  const pb::ChannelConfig* config = context_.get_directory().find_channel(search.channel_id);
-  const pb::NodeInfo* member = nullptr;
-  if (config != nullptr && search.asked_ids.size() < kMaxAttemptCount &&
-      now - search.start_time < kSearchTimeout) {
-    member =
-        select_member({context_.get_directory(), *config, context_.get_settings().self}, search);
+const pb::NodeInfo* SetRouter::select_backup(const pb::ChannelConfig& config,
+                                             const pb::NodeInfo& node, double load,
+                                             std::size_t size, bool is_secure) {
+  DeliverySet& set = sets_.get_set(config);
+  if (load > peers_.get_reference_load() + kHighLoadMargin) {
+    size = std::min(size * kHighLoadBackupFactor, set.get_max_size());
   }
-  if (member == nullptr) {
-    send_reply(search, {});
-    searches_.erase(token);
-    return;
-  }
-  pb::DeliveryMessage message;
-  pb::AdmitRequest& request = *message.mutable_admit_request() = search.request;
-  request.set_token(token);
-  request.set_role(pb::AdmitRequest::ROLE_MEMBER);
-  request.set_min_spare_utilization(
-      search.request.min_spare_utilization() -
-      kAttemptLoadMargin * static_cast<double>(search.asked_ids.size()) -
-      kSmallSetLoadMargin / std::sqrt(static_cast<double>(search.set_size)));
-  const auto elapsed_ms = static_cast<std::uint32_t>((now - search.start_time) / 1ms);
-  request.set_variants_timeout_ms(request.variants_timeout_ms() -
-                                  std::min(request.variants_timeout_ms(), elapsed_ms));
-  search.asked_ids.push_back(member->id());
-  search.timer->schedule(now + get_reply_timeout(context_, member->id()));
-  send_message(context_, member->id(), {search.channel_id, kSourceLog}, std::move(message));
-}
-
-const pb::NodeInfo* SetRouter::select_member(const DeliverySet& set, Search& search) {
-  if (set.get_min_size() == 0) return nullptr;
-  SetState& state = sets_[search.channel_id];
-  state.use_time = context_.get_time();
-  state.size = std::clamp(state.size, static_cast<double>(set.get_min_size()),
-                          static_cast<double>(set.get_max_size()));
-  const auto size = static_cast<std::size_t>(state.size);
-  // After a full member, the newest ones have the most room. After busy ones, each further attempt
-  // also includes nodes that follow the set.
-  const std::size_t newest_count = std::max<std::size_t>(1, size / 5);
-  const std::size_t busy_count =
-      search.asked_ids.size() - static_cast<std::size_t>(search.full_count);
-  const std::size_t end = size + (std::max<std::size_t>(busy_count, 1) - 1) * newest_count;
-  search.set_size = size;
-  for (std::size_t draw = 0; draw < 2 * kDrawCount; ++draw) {
-    const std::size_t begin =
-        search.full_count > 0 && draw < kDrawCount / 2 ? size - newest_count : 0;
-    const std::size_t index = draw < kDrawCount
-                                  ? begin + (context_.generate_token() >> 1U) % (end - begin)
-                                  : size + draw - kDrawCount;
-    const pb::NodeInfo* node = set.find_member(index, size);
-    if (node == nullptr || (search.request.is_secure() && node->https_port() == 0) ||
-        contains_node(search.asked_ids, node->id()) || silence_times_.contains(node->id())) {
-      continue;
+  const std::uint64_t seed = context_.generate_token();
+  const pb::NodeInfo* backup = set.select_backup(node, size, seed, [&](const pb::NodeInfo& other) {
+    return accepts_scheme(other, is_secure) && !peers_.is_silent(other.id()) &&
+           !peers_.is_cabinet_silent(other.cabinet());
+  });
+  if (backup != nullptr) return backup;
+  backup = set.select_backup(node, size, seed, [&](const pb::NodeInfo& other) {
+    return accepts_scheme(other, is_secure);
+  });
+  if (backup != nullptr) return backup;
+  // A node that is only suppressed may be back when the viewer needs it.
+  const Directory& directory = context_.get_directory();
+  for (const auto& [cabinet, node_ids] : directory.get_cabinets()) {
+    if (cabinet == node.cabinet()) continue;
+    for (const NodeId& node_id : node_ids) {
+      const pb::NodeInfo* other = directory.find_node(node_id);
+      if (other->lifecycle() == pb::LIFECYCLE_ACTIVE && accepts_scheme(*other, is_secure))
+        return other;
     }
-    const pb::NodeInfo* backup = set.find_backup(index, size, context_.generate_token() >> 1U);
-    search.backup_id =
-        backup == nullptr || silence_times_.contains(backup->id()) ? "" : backup->id();
-    return node;
   }
   return nullptr;
 }
 
-void SetRouter::handle_timeout(std::uint64_t token) {
-  const Search& search = searches_.at(token);
-  if (search.is_admitted) {
-    searches_.erase(token);
+void SetRouter::update_size(ChannelId channel_id, Join& join, const Attempt& attempt,
+                            const pb::AdmitReply& reply) {
+  const pb::ChannelConfig* config = context_.get_directory().find_channel(channel_id);
+  if (config == nullptr || attempt.request.role() != pb::AdmitRequest::ROLE_MEMBER) return;
+  const DeliverySet& set = sets_.get_set(*config);
+  SetSize& size = sizes_[channel_id];
+  const SetSize::Position& position = join.positions.at(attempt.node_id);
+  if (reply.refusal() == pb::AdmitReply::REFUSAL_FULL ||
+      (!attempt.request.has_max_full_load() && position.set_size < set.get_max_size() &&
+       SetMember::is_full(reply, compute_max_full_load(join.reference_load)))) {
+    join.has_met_full_member = true;
+    size.record_full_member(set, attempt.node_id, position, context_.get_time());
+  } else if (reply.admitted() || reply.is_pending()) {
+    size.record_fill_ratio(set, reply.fill_ratio(), position, context_.get_time());
+  }
+}
+
+pb::AdmitReply SetRouter::create_final_reply(ChannelId channel_id, const pb::AdmitRequest& request,
+                                             pb::AdmitReply* admission) {
+  pb::AdmitReply own_reply = peers_.create_reply(request);
+  const Directory& directory = context_.get_directory();
+  const pb::ChannelConfig* config = directory.find_channel(channel_id);
+  if (admission == nullptr || config == nullptr) {
+    if (request.has_max_load()) own_reply.set_refusal(pb::AdmitReply::REFUSAL_LOAD);
+    return own_reply;
+  }
+  pb::AdmitReply reply = std::move(*admission);
+  const pb::NodeInfo* node = directory.find_node(reply.node_id());
+  if (request.role() == pb::AdmitRequest::ROLE_ROUTER && node != nullptr) {
+    const std::size_t size = sizes_[channel_id].get_size(sets_.get_set(*config));
+    reply.set_set_size(size == sets_.get_set(*config).get_max_size()
+                           ? kWholeRegion
+                           : static_cast<std::uint32_t>(size));
+    const pb::NodeInfo* backup =
+        select_backup(*config, *node, reply.load(), size, request.is_secure());
+    if (backup != nullptr) reply.set_backup_id(backup->id());
+  }
+  reply.set_token(own_reply.token());
+  reply.set_load(own_reply.load());
+  reply.set_cabinet_load(own_reply.cabinet_load());
+  return reply;
+}
+
+void SetRouter::probe_loads(const pb::ChannelConfig& config) {
+  if (peers_.get_own_cabinet_load() < kMinProbingLoad ||
+      !probe_throttle_.try_acquire(context_.get_time(), kProbeInterval)) {
     return;
   }
-  silence_times_[search.asked_ids.back()] = context_.get_time();
-  advance_search(token);
-}
-
-void SetRouter::update_size(Search& search, const pb::AdmitReply& reply) {
-  SetState& state = sets_[search.channel_id];
-  const double fill_ratio = static_cast<double>(reply.viewer_count()) / kMemberViewerCount;
-  if (fill_ratio >= 1) {
-    // While the audience grows, the older members are always full.
-    if (++search.full_count < 2) return;
-    // Concurrent refusals at one size count once.
-    state.size = std::max(state.size, static_cast<double>(search.set_size) * kGrowthFactor + 1);
-    state.growth_time = context_.get_time();
-  } else if (reply.admitted() && context_.get_time() - state.growth_time >= kShrinkDelay) {
-    state.size *= std::min(1.0, kMinShrinkFactor + 2 * fill_ratio * (1 - kMinShrinkFactor));
-  }
-}
-
-void SetRouter::send_reply(const Search& search, pb::AdmitReply reply) {
-  pb::DeliveryMessage message;
-  reply.set_token(search.request.token());
-  *message.mutable_admit_reply() = std::move(reply);
-  send_message(context_, search.entry_id, {search.channel_id, kSourceLog}, std::move(message));
+  DeliverySet& set = sets_.get_set(config);
+  const auto probe_unknown_node = [&](std::vector<NodeId> node_ids) {
+    std::erase_if(node_ids, [&](const NodeId& id) { return peers_.find_load(id).has_value(); });
+    if (node_ids.empty()) return;
+    client_.send_probe(node_ids[(context_.generate_token() >> 1U) % node_ids.size()], config.id());
+  };
+  probe_unknown_node(
+      set.list_candidates(set.get_max_size(), /*is_cabinet_only=*/true, /*is_secure=*/false)
+          .node_ids);
+  probe_unknown_node(set.list_remote_routers());
 }
 
 }  // namespace vmesh::delivery

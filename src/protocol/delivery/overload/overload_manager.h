@@ -82,6 +82,7 @@ class OverloadManager {
 
   // The top renditions of `config` that this node does not offer.
   [[nodiscard]] std::size_t get_withdrawn_count(const pb::ChannelConfig& config) const;
+  [[nodiscard]] bool is_withdrawing() const { return ladder_.get_max_count() > 0; }
   // Those that its subscribers must not offer either. See DeliveryMessage.withdrawn_count.
   [[nodiscard]] std::size_t get_unrelayed_count(const pb::ChannelConfig& config) const;
   // Call for each message of another node.

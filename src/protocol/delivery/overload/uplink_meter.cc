@@ -75,7 +75,7 @@ void UplinkMeter::send_probes() {
     context_.send(node_id, std::move(probe));  // A datagram would not be acknowledged.
     if (++probe_count == kProbedPeerCount) return;
   }
-  const pb::NodeInfo* node = select_remote_node(context_, {}, cabinet);
+  const pb::NodeInfo* node = select_remote_node(context_);
   if (node == nullptr) return;
   if (peers_.size() >= kMaxPeerCount) peers_.erase(peers_.begin());
   record_peer(node->id());

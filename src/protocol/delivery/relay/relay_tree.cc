@@ -121,7 +121,7 @@ class CabinetOrder {
   [[nodiscard]] bool is_stable(std::size_t index) const {
     return std::ranges::any_of(
         directory_.get_cabinets().at(std::string(ranks_[index].second)),
-        [&](const NodeId& node_id) { return !directory_.find_node(node_id)->suppressed(); });
+        [&](const NodeId& node_id) { return is_available(*directory_.find_node(node_id)); });
   }
 
   const Directory& directory_;
@@ -160,7 +160,7 @@ void add_edge_sources(const Directory& directory, const pb::ChannelConfig& confi
   for (std::size_t offset = 0; offset < kInnerEdgeCount && route.sources.size() < kRelayCount;
        ++offset) {
     NodeId node_id(edges[(own_index + offset) % kInnerEdgeCount].second);
-    if (directory.find_node(node_id)->suppressed()) continue;
+    if (!is_available(*directory.find_node(node_id))) continue;
     route.sources.push_back({.node_id = std::move(node_id), .is_local = true});
   }
 }
@@ -173,7 +173,8 @@ void add_replicas(const Directory& directory, const pb::ChannelConfig& config,
   for (const NodeId& node_id : get_members(config.membership())) {
     const pb::NodeInfo* node = directory.find_node(node_id);
     ranks.emplace_back(node == nullptr || node->cabinet() != cabinet,
-                       node == nullptr || node->suppressed(), compute_hash(node_id, seed), node_id);
+                       node == nullptr || !is_available(*node), compute_hash(node_id, seed),
+                       node_id);
   }
   std::sort(ranks.begin(), ranks.end());
   for (const auto& [is_remote, suppressed, hash, node_id] : ranks) {
@@ -183,7 +184,7 @@ void add_replicas(const Directory& directory, const pb::ChannelConfig& config,
   std::vector<NodeId> retiring_ids(retiring_replicas.begin(), retiring_replicas.end());
   std::stable_partition(retiring_ids.begin(), retiring_ids.end(), [&](const NodeId& node_id) {
     const pb::NodeInfo* node = directory.find_node(node_id);
-    return node != nullptr && !node->suppressed();
+    return node != nullptr && is_available(*node);
   });
   for (const NodeId& node_id : retiring_ids) {
     if (is_member(config.membership(), node_id)) continue;
@@ -211,7 +212,7 @@ std::vector<NodeId> sort_nodes(const Directory& directory, const pb::ChannelConf
   for (const NodeId& node_id : entry->second) {
     const pb::NodeInfo& node = *directory.find_node(node_id);
     const std::uint32_t slot_offset = node.slot() - config.slot();  // Wraps for lower slots.
-    ranks.emplace_back(node.suppressed(), std::min<std::size_t>(slot_offset, kRelayCount),
+    ranks.emplace_back(!is_available(node), std::min<std::size_t>(slot_offset, kRelayCount),
                        compute_hash(node_id, config.id()), node_id);
   }
   count = std::min(count, ranks.size());
@@ -249,10 +250,16 @@ Route compute_route(const Directory& directory, const pb::ChannelConfig& config,
   if (contains_node(list_assigned_nodes(config.membership()), self.id())) {
     route.max_child_count = kRelayCount * settings.root_cabinet_count;
   }
+  const auto own_cabinet = directory.get_cabinets().find(self.cabinet());
+  const std::size_t edge_count =
+      own_cabinet == directory.get_cabinets().end()
+          ? kInnerEdgeCount
+          : std::min(kInnerEdgeCount,
+                     std::max(own_cabinet->second.size(), kRelayCount) - kRelayCount);
   // A node that the directory lacks relays for itself, unless its cabinet has two others.
   if (route.relays.empty() || route.relays.front() == self.id()) {
     route.tier = pb::DeliveryMessage::TIER_FIRST_RELAY;
-    route.max_child_count += 1 + kInnerEdgeCount + kMaxChildCabinetRelayCount;
+    route.max_child_count += 1 + edge_count + kMaxChildCabinetRelayCount;
     if (parents.empty()) add_replicas(directory, config, self.cabinet(), route.sources);
     for (const std::size_t index : parents) {
       route.sources.push_back(cabinets.create_source(index, route.sources.size() < kRelayCount
@@ -265,7 +272,7 @@ Route compute_route(const Directory& directory, const pb::ChannelConfig& config,
   std::vector<std::size_t> indexes;
   if (route.relays.size() < kRelayCount || route.relays.back() == self.id()) {
     route.tier = pb::DeliveryMessage::TIER_SECOND_RELAY;
-    route.max_child_count += kInnerEdgeCount;
+    route.max_child_count += edge_count;
     route.sources.push_back({.node_id = route.relays.front(), .is_local = true});
     if (parents.empty()) {
       add_replicas(directory, config, self.cabinet(), route.sources);

@@ -46,7 +46,7 @@ struct Route {
 [[nodiscard]] std::vector<std::string_view> sort_cabinets(const Directory& directory,
                                                           ChannelId channel_id);
 
-// Returns up to `count` nodes of `cabinet`: the relays, then the edges, then the suppressed nodes.
+// Returns up to `count` nodes of `cabinet`: the relays, then the edges, then those not available.
 [[nodiscard]] std::vector<NodeId> sort_nodes(const Directory& directory,
                                              const pb::ChannelConfig& config,
                                              const std::string& cabinet, std::size_t count);

@@ -16,7 +16,6 @@
 namespace vmesh::delivery {
 namespace {
 
-constexpr int kReloadIntervalS = 5;
 constexpr std::size_t kPathwayCount = 2;  // The viewer's node, and its backup.
 constexpr std::size_t kDrawCount = 16;
 
@@ -70,9 +69,20 @@ const SteeringNode* draw_node(const std::vector<SteeringNode>& nodes, std::uint6
   return nullptr;
 }
 
+bool try_relocate(const SteeringNodes& table, const SteeringPlan& plan,
+                  const SteeringQuery& query) {
+  if (!plan.relocation || plan.relocation_count <= 0) return false;
+  const SteeringNode* current = table.find_node(query.current);
+  // A viewer that has just failed over may have left the very node that it would be sent to.
+  return current != nullptr && current->region == table.self.region &&
+         query.current == query.previous &&
+         !std::ranges::binary_search(plan.relocation->kept_ids, current->id) &&
+         plan.relocation_count-- > 0;
+}
+
 // Returns up to kPathwayCount nodes in distinct cabinets. A node that is not listed needs the port
 // of the last listed one, because a clone of that pathway can replace only the host name.
-std::vector<const SteeringNode*> select_nodes(const SteeringNodes& table,
+std::vector<const SteeringNode*> select_nodes(const SteeringNodes& table, const SteeringPlan& plan,
                                               const ViewerRequest& request,
                                               const SteeringQuery& query, std::uint64_t seed) {
   const SteeringNode* base = table.find_node(query.listed.back());
@@ -83,21 +93,41 @@ std::vector<const SteeringNode*> select_nodes(const SteeringNodes& table,
            (nodes.empty() || nodes.front()->cabinet != node.cabinet) &&
            (get_port(node, request) == clone_port || contains_node(query.listed, node.id));
   };
-  for (const SteeringNode* node :
-       {table.find_node(query.current), table.find_node(table.self.id)}) {
-    if (node != nullptr && can_add(*node)) nodes.push_back(node);
+  const auto add_nodes = [&](const NodeId& node_id, const NodeId& backup_id) {
+    for (const SteeringNode* node : {table.find_node(node_id), table.find_node(backup_id)}) {
+      if (node != nullptr && can_add(*node)) nodes.push_back(node);
+    }
+  };
+  if (try_relocate(table, plan, query)) {
+    add_nodes(plan.relocation.value().node_id, plan.relocation.value().backup_id);
+    if (nodes.size() == kPathwayCount) return nodes;
+    nodes.clear();
   }
+  add_nodes(query.current, table.self.id);
   const auto is_remote = [&](const SteeringNode& node) {
     return can_add(node) && (!nodes.empty() || node.cabinet != table.self.cabinet);
   };
   // The viewer notices that its node has failed before the controllers suppress it.
   const SteeringNode* previous = table.find_node(query.previous);
   const auto is_preferred = [&](const SteeringNode& node) {
-    return is_remote(node) && (previous == nullptr || node.cabinet != previous->cabinet);
+    return is_remote(node) && (nodes.empty() || node.zone != nodes.front()->zone) &&
+           (previous == nullptr || node.zone != previous->zone);
+  };
+  const auto find_node = [&](const auto& is_eligible) {
+    for (const NodeId& node_id : plan.backup_ids) {
+      const SteeringNode* node = table.find_node(node_id);
+      if (node != nullptr && is_eligible(*node)) return node;
+    }
+    return draw_node(table.nodes, seed, is_eligible);
   };
   for (; nodes.size() < kPathwayCount; seed += kDrawCount) {
-    const SteeringNode* node = draw_node(table.nodes, seed, is_preferred);
-    if (node == nullptr) node = draw_node(table.nodes, seed, is_remote);
+    const SteeringNode* node = find_node(is_preferred);
+    if (node == nullptr) {
+      node = find_node([&](const SteeringNode& other) {
+        return is_remote(other) && (previous == nullptr || other.cabinet != previous->cabinet);
+      });
+    }
+    if (node == nullptr) node = find_node(is_remote);
     if (node == nullptr) break;
     nodes.push_back(node);
   }
@@ -116,16 +146,16 @@ std::string format_steering_url(const pb::NodeInfo& server, const ViewerRequest&
   return format_channel_url(server, request) + format_steering_path(listed);
 }
 
-ViewerResponse create_steering_response(const SteeringNodes& nodes, const ViewerRequest& request,
-                                        std::uint64_t seed) {
+ViewerResponse create_steering_response(const SteeringNodes& nodes, const SteeringPlan& plan,
+                                        const ViewerRequest& request, std::uint64_t seed) {
   const SteeringQuery query = parse_query(request.query);
   if (query.listed.size() != kPathwayCount || !std::ranges::all_of(query.listed, is_valid_name)) {
     return create_error_response(request, kStatusBadRequest, "bad_request",
                                  "expected the query listed=NODE.NODE of the SERVER-URI");
   }
-  nlohmann::json manifest = {{"VERSION", 1}, {"TTL", kReloadIntervalS}};
+  nlohmann::json manifest = {{"VERSION", 1}, {"TTL", kSteeringInterval / 1s}};
   std::vector<NodeId> priority;
-  for (const SteeringNode* node : select_nodes(nodes, request, query, seed)) {
+  for (const SteeringNode* node : select_nodes(nodes, plan, request, query, seed)) {
     priority.push_back(node->id);
     manifest["RELOAD-URI"] = format_url(node->host, get_port(*node, request), request) +
                              format_steering_path(query.listed) + "&previous=" + priority.front();

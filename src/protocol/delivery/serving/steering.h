@@ -12,6 +12,8 @@
 
 namespace vmesh::delivery {
 
+inline constexpr Duration kSteeringInterval = 5s;  // Between the polls of a viewer.
+
 // Returns "SCHEME://HOST:PORT/live/CHANNEL/" at `node`, for the scheme and channel of `request`.
 [[nodiscard]] std::string format_channel_url(const pb::NodeInfo& node,
                                              const ViewerRequest& request);
@@ -21,9 +23,10 @@ namespace vmesh::delivery {
                                               const ViewerRequest& request,
                                               const std::vector<NodeId>& listed);
 
-// Answers a kSteering request. The viewer stays on its node unless that is suppressed, and always
-// gets a backup in another cabinet if there is one, which the random number `seed` selects.
+// Answers a kSteering request. The viewer stays on its node unless that is not available, or
+// `plan` relocates it. It gets a backup in another cabinet if there is one. `seed` is random.
 [[nodiscard]] ViewerResponse create_steering_response(const SteeringNodes& nodes,
+                                                      const SteeringPlan& plan,
                                                       const ViewerRequest& request,
                                                       std::uint64_t seed);
 

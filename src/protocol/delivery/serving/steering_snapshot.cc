@@ -4,13 +4,20 @@
 
 #include "core/host.h"
 #include "core/playback.h"
+#include "core/topology.h"
 
 namespace vmesh::delivery {
 namespace {
 
 SteeringNode create_node(const pb::NodeInfo& node) {
-  return {node.id(),        node.cabinet(),    format_url_host(get_public_host(node)),
-          node.http_port(), node.https_port(), !node.suppressed()};
+  return {node.id(),
+          node.cabinet(),
+          get_zone(node),
+          node.region(),
+          format_url_host(get_public_host(node)),
+          node.http_port(),
+          node.https_port(),
+          is_available(node)};
 }
 
 }  // namespace
@@ -31,26 +38,32 @@ const SteeringNode* SteeringNodes::find_node(const NodeId& node_id) const {
   return node != nodes.end() && node->id == node_id ? &*node : nullptr;
 }
 
-const SteeringSnapshot& SteeringCache::add_channel(const std::string& channel) {
+const SteeringSnapshot& SteeringCache::add_channel(const std::string& channel,
+                                                   const SteeringPlanPointer& plan) {
   const Directory& directory = context_.get_directory();
   const pb::ChannelConfig* added = directory.find_channel(channel);
-  const bool is_restricted = added != nullptr && !is_public(*added);
-  if (find_snapshot() && (is_restricted || snapshot_->channels.contains(channel)))
-    return *snapshot_;
+  if (find_snapshot() && snapshot_->channels.contains(channel)) return *snapshot_;
   SteeringSnapshot snapshot = snapshot_ ? *snapshot_ : SteeringSnapshot();
-  if (!has_current_nodes()) snapshot.nodes = std::make_shared<const SteeringNodes>(context_);
+  if (!has_current_nodes()) snapshot = {std::make_shared<const SteeringNodes>(context_)};
   node_change_count_ = directory.get_node_change_count();
   was_stopping_ = context_.is_stopping();
   if (std::exchange(snapshot.deletion_count, directory.get_deletion_count()) !=
       directory.get_deletion_count()) {
-    std::erase_if(snapshot.channels, [&](const std::string& name) {
-      const pb::ChannelConfig* config = directory.find_channel(name);
+    std::erase_if(snapshot.channels, [&](const auto& entry) {
+      const pb::ChannelConfig* config = directory.find_channel(entry.first);
       return config == nullptr || !config->initialized() || !is_public(*config);
     });
   }
-  if (!is_restricted) snapshot.channels.insert(channel);
+  snapshot.channels[channel] = {plan, added == nullptr || is_public(*added)};
   snapshot_ = std::make_shared<const SteeringSnapshot>(std::move(snapshot));
   return *snapshot_;
+}
+
+void SteeringCache::remove_channel(const std::string& channel) {
+  if (!snapshot_ || !snapshot_->channels.contains(channel)) return;
+  SteeringSnapshot snapshot = *snapshot_;
+  snapshot.channels.erase(channel);
+  snapshot_ = std::make_shared<const SteeringSnapshot>(std::move(snapshot));
 }
 
 SteeringSnapshotPointer SteeringCache::find_snapshot() const {

@@ -1,11 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
-#include <set>
 #include <string>
 #include <vector>
 
+#include "delivery/serving/steering_plan.h"
 #include "runtime/context.h"
 
 namespace vmesh::delivery {
@@ -13,10 +14,12 @@ namespace vmesh::delivery {
 struct SteeringNode {
   NodeId id;
   std::string cabinet;
+  std::string zone;
+  std::string region;
   std::string host;  // As in a URL.
   std::uint32_t http_port = 0;
   std::uint32_t https_port = 0;
-  bool is_available = false;  // Neither suppressed, nor this node while it drains.
+  bool is_available = false;  // False for this node too, while it drains.
 };
 
 // What steering needs of the directory. Immutable, so any thread may read it.
@@ -30,11 +33,15 @@ struct SteeringNodes {
   std::vector<SteeringNode> nodes;  // By id.
 };
 
-// Lets the viewer threads answer the steering requests of `channels`, which are public, and of
-// authorized viewers. Immutable.
+// Lets the viewer threads answer the steering requests of `channels`. Immutable.
 struct SteeringSnapshot {
+  struct Channel {
+    SteeringPlanPointer plan;
+    bool is_public = false;  // Otherwise only an authorized viewer may be answered.
+  };
+
   std::shared_ptr<const SteeringNodes> nodes;
-  std::set<std::string, std::less<>> channels;
+  std::map<std::string, Channel, std::less<>> channels;
   std::uint64_t deletion_count = 0;  // `channels` is valid while the directory has this count.
 };
 using SteeringSnapshotPointer = std::shared_ptr<const SteeringSnapshot>;
@@ -45,8 +52,10 @@ class SteeringCache {
  public:
   explicit SteeringCache(const Context& context) : context_(context) {}
 
-  // `channel` is initialized. Returns a current snapshot, which has it if it is public.
-  const SteeringSnapshot& add_channel(const std::string& channel);
+  // `channel` is initialized. Returns a current snapshot that has it.
+  const SteeringSnapshot& add_channel(const std::string& channel, const SteeringPlanPointer& plan);
+  // Its next request then reaches the core.
+  void remove_channel(const std::string& channel);
   // Returns null unless the snapshot is current.
   [[nodiscard]] SteeringSnapshotPointer find_snapshot() const;
 
