@@ -72,6 +72,9 @@ TEST(PlaylistTest, ResolvesListedAndOlderSegments) {
           "#EXTINF:0.5,\n5.seg\n#EXT-X-DISCONTINUITY\n#EXTINF:2.000,\n6.seg?x=1\n")
           .value();
   const Url base{{"127.0.0.1", 80}, "/live/a/720p/playlist.m3u8", "token=t"};
+  EXPECT_EQ(base.resolve_reference("../720p.2/playlist.m3u8?a").path,
+            "/live/a/720p.2/playlist.m3u8");
+  EXPECT_EQ(base.resolve_reference("../../../../a").path, "/a");
   EXPECT_EQ(base.replace_directory_name("720p.2").path, "/live/a/720p.2/playlist.m3u8");
   EXPECT_EQ(playlist.get_end_sequence(), 7);
   EXPECT_EQ(playlist.entries[1].discontinuity_sequence, 1);

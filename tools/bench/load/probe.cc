@@ -124,7 +124,10 @@ void Probe::handle_playlist(Requester& requester, const HttpResponse& response, 
   if (response.status != 200) {
     requester.skips_playlist = get_error_code(response) == "overloaded" && is_behind();
     if (get_error_code(response) == "rendition_shed") shed_endpoint_ = response.url.endpoint;
-    return handle_failure(requester, "playlist", response);
+    handle_failure(requester, "playlist", response);
+    // A redirect leads to a name that existed, even if that one is shed by now.
+    if (response.status == 503) handle_offer(response.url.get_directory_name(), query_);
+    return;
   }
   Stream& stream = context_.history.get_answering_stream(*stream_, response);
   const auto playlist =
@@ -261,14 +264,13 @@ void Probe::poll_listing() {
 void Probe::poll_next_name(const Endpoint& endpoint) {
   const std::string next_name = get_next_name(stream_->rendition);
   Url url{endpoint, "/live/" + channel_.name + "/" + next_name + "/playlist.m3u8", query_};
-  listing_client_.fetch(
-      {.url = std::move(url), .timeout = kListingTimeout},
-      [this, next_name](HttpResponse& response) {
-        if (response.status == 200 || get_error_code(response) == "rendition_shed") {
-          handle_offer(next_name, query_);
-        }
-        listing_timer_.schedule_after(kListingInterval);
-      });
+  listing_client_.fetch({.url = std::move(url), .timeout = kListingTimeout},
+                        [this, next_name](HttpResponse& response) {
+                          // A refusal proves nothing: a paused rendition may yet resume under its
+                          // present name.
+                          if (response.status == 200) handle_offer(next_name, query_);
+                          listing_timer_.schedule_after(kListingInterval);
+                        });
 }
 
 // True if playlist_ proves that segment next_sequence_ exists.

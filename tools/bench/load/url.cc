@@ -23,6 +23,10 @@ Url Url::resolve_reference(std::string_view reference) const {
                        uses_tls};
   }
   if (!reference.starts_with('/')) result.path = path.substr(0, path.rfind('/') + 1);
+  for (; reference.starts_with("../"); reference.remove_prefix(3)) {
+    if (result.path.size() > 1)
+      result.path.erase(result.path.rfind('/', result.path.size() - 2) + 1);
+  }
   result.path += reference;
   return result;
 }
