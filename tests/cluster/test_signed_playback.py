@@ -182,6 +182,34 @@ def test_node_without_a_controller_serves_no_segment_after_a_change(cluster, key
             assert get_error_code(get_live_url(node, f"{kept}/source/{sequence}.seg")) is None
 
 
+def test_public_channel_becomes_signed_and_suspended_at_a_node_without_a_controller(cluster, key):
+    channel = cluster.create_channel("final")
+    replica = cluster.get_replicas(channel)[0]
+    (node,) = [node for node in cluster.nodes if node not in cluster.get_replicas(channel)]
+    steering = f"steering.json?listed={node['id']}.{replica['id']}"
+    with publish_frames(cluster, channel):
+        wait_for_new_segment(node, "final")
+        wait_for_code([node], f"final/{steering}", None)
+        with cut_from_controllers(cluster, node):
+            cluster.run_command("channel", "update", "final", "--playback", "signed")
+            wait_for_code([replica], "final/index.m3u8", "token_required")
+            session = open_session(replica, key)
+            sequence = wait_for_new_segment(replica, session)
+            paths = (f"source/{sequence}.seg", "source/0.seg", "index.m3u8", steering)
+            for path in paths:
+                assert get_error_code(get_live_url(node, f"final/{path}")) == "token_required"
+                assert get_error_code(get_live_url(node, f"{session}/{path}")) is None
+            for settings, expected_code in [
+                (("--suspended", "true"), "channel_suspended"),
+                (("--playback", "public"), "channel_suspended"),
+                (("--suspended", "false"), None),
+            ]:
+                cluster.run_command("channel", "update", "final", *settings)
+                for path in paths:
+                    for prefix in ("final", session):
+                        wait_for_code(cluster.nodes, f"{prefix}/{path}", expected_code)
+
+
 def test_neither_a_rebuilt_etcd_nor_a_backup_revives_a_viewer_or_a_key(cluster, key, tmp_path):
     other_key = SigningKey(cluster, "other")
     create_signed_channel(cluster)
