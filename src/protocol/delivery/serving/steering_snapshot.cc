@@ -42,7 +42,11 @@ const SteeringSnapshot& SteeringCache::add_channel(const std::string& channel,
                                                    const SteeringPlanPointer& plan) {
   const Directory& directory = context_.get_directory();
   const pb::ChannelConfig* added = directory.find_channel(channel);
-  if (find_snapshot() && snapshot_->channels.contains(channel)) return *snapshot_;
+  const bool is_added_public = added == nullptr || is_public(*added);
+  if (find_snapshot() && snapshot_->channels.contains(channel) &&
+      snapshot_->channels.at(channel).is_public == is_added_public) {
+    return *snapshot_;
+  }
   SteeringSnapshot snapshot = snapshot_ ? *snapshot_ : SteeringSnapshot();
   if (!has_current_nodes()) snapshot = {std::make_shared<const SteeringNodes>(context_)};
   node_change_count_ = directory.get_node_change_count();
@@ -54,7 +58,7 @@ const SteeringSnapshot& SteeringCache::add_channel(const std::string& channel,
       return config == nullptr || !config->initialized() || !is_public(*config);
     });
   }
-  snapshot.channels[channel] = {plan, added == nullptr || is_public(*added)};
+  snapshot.channels[channel] = {plan, is_added_public};
   snapshot_ = std::make_shared<const SteeringSnapshot>(std::move(snapshot));
   return *snapshot_;
 }
