@@ -89,6 +89,22 @@ TEST_F(MovePolicyTest, QueueThatWouldDelayReleaseCountsAsLag) {
   EXPECT_TRUE(policy.should_leave_link());
 }
 
+TEST_F(MovePolicyTest, NewQueueOnBusyLinksWaitsForLaterReports) {
+  set_link({.round_trip = 500ms, .network_queue_delay = 470ms, .delivery_bytes_per_second = 100'000});
+  record_lags(800ms, 300ms, 0);
+  EXPECT_FALSE(policy.should_leave_link());
+  record_lags(100ms, 300ms, 0);
+  EXPECT_TRUE(policy.should_leave_link());
+}
+
+TEST_F(MovePolicyTest, CongestionOfTheReplicasIsNoReasonToMove) {
+  set_link({.round_trip = 3s, .congestion_delay = 3s, .peer_congestion_delay = 300ms});
+  record_lags(2s, 3s, 1);
+  EXPECT_FALSE(policy.should_leave_link());
+  set_link({.round_trip = 3s, .congestion_delay = 3s});
+  EXPECT_TRUE(policy.should_leave_link());
+}
+
 TEST_F(MovePolicyTest, DelayThatOtherLinksHadMomentsAgoIsNoReasonToMove) {
   set_link({.queue_delay = 700ms});
   pb::Heartbeat::Lease lease;

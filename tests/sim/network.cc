@@ -55,7 +55,9 @@ void Network::send_link_packet(Address source, Address destination, std::size_t 
     path.drain_time = now + queue_delay;
   }
   if (draw_uplink_loss(path) || draw_loss(source, destination)) return;
-  pass_queues(source, destination, queue_delay + draw_delay(), std::move(deliver));
+  path.arrival_time = std::max(now + queue_delay + draw_delay(),
+                               scenario_.reorders_packets ? now : path.arrival_time);
+  pass_queues(source, destination, path.arrival_time - now, std::move(deliver));
 }
 
 void Network::send_packet(Address source, Address destination, Task deliver) {

@@ -84,7 +84,8 @@ class Network {
 
  private:
   struct Path {
-    MonotonicTime drain_time;  // Of the queue of a rate limit.
+    MonotonicTime drain_time;    // Of the queue of a rate limit.
+    MonotonicTime arrival_time;  // Of the last packet, without the hosts' queues.
     MonotonicTime burst_start_time;
     MonotonicTime burst_end_time;
   };

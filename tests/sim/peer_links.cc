@@ -17,8 +17,7 @@ link::Link& PeerLinks::use_link(Address peer) {
 
 LinkEstimate PeerLinks::get_estimate(Address peer, MonotonicTime now) const {
   if (std::cmp_greater_equal(peer, entries_.size()) || !entries_[peer].link) {
-    return {.processing_delay = group_.processing_delay.get_delay(now),
-            .waits = group_.processing_delay.get_totals()};
+    return group_.get_estimate(now);
   }
   return entries_[peer].link->get_estimate(now);
 }

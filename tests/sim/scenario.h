@@ -78,7 +78,8 @@ struct Scenario {
   Duration retention = 600s;  // The setting of every node but one.
   Settings node_settings;     // Without `self` and `controllers`.
   control::ControllerSettings controller_settings;
-  Duration network_delay{};  // One way. Jitter adds up to half as much.
+  Duration network_delay{};      // One way. Jitter adds up to half as much.
+  bool reorders_packets = true;  // Otherwise jitter keeps the order of the packets of a link.
   Duration disk_latency{};
   UplinkLoss uplink_loss;
   std::size_t region_count = 0;  // 0 leaves every node in the default region.

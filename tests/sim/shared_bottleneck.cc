@@ -42,6 +42,7 @@ Scenario draw_shared_bottleneck_scenario(Random& random, Topology topology) {
   scenario.fps = random.draw_element({10, 30});
   scenario.network_delay = 12ms;
   scenario.disk_latency = 2ms;
+  scenario.reorders_packets = false;
   scenario.uplink_loss = {0.01};
   scenario.max_clock_rate = 1.0002;
   scenario.region_count = random.draw_element<std::size_t>({0, scenario.topology.cabinet_count});

@@ -201,6 +201,8 @@ void Process::add_transport_metrics(const net::PeerTransport& transport,
   add_link_gauge("vmesh_link_queue_delay_seconds",
                  "Wait of a message to a peer, here and in the network.",
                  [](const auto& link) { return to_seconds(link.estimate.queue_delay); });
+  metrics_.add_gauge("vmesh_congestion_delay_seconds", "Queueing delay that most links share.",
+                     [&transport] { return to_seconds(transport.get_link({}).congestion_delay); });
   add_link_gauge("vmesh_link_loss_ratio", "Share of recent packets that a peer missed.",
                  [](const auto& link) { return link.estimate.loss_ratio; });
   add_link_gauge("vmesh_link_pacing_bytes_per_second", "Rate at which bursts are sent to a peer.",

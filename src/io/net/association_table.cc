@@ -10,6 +10,7 @@
 #include "link/packet.h"
 #include "net/handshake_thread.h"
 #include "net/peer_authorization.h"
+#include "runtime/congestion.h"
 #include "security/dtls_session.h"
 #include "security/secret.h"
 
@@ -96,7 +97,12 @@ void AssociationTable::dial_peer(const NodeId& id, const Endpoint& endpoint, boo
   Peer& peer = peers_[id];
   const bool is_new = !peer.dial;
   if (is_new) {
-    if (MonotonicClock::now() < peer.next_dial_time) return;
+    const MonotonicTime now = MonotonicClock::now();
+    if (now < peer.next_dial_time ||
+        (!is_urgent && handlers_.get_own_estimate().get_load_delay() > kMaxDialLoadDelay &&
+         !dial_budget_.try_remove_tokens(1, now))) {
+      return;
+    }
     peer.dial = std::make_shared<Association>(
         io_context_, *options_.credentials, DtlsSession::Side::kClient,
         load_little_endian<AssociationId>(security::generate_random_bytes(sizeof(AssociationId)),
@@ -271,7 +277,9 @@ void AssociationTable::finish_step(const AssociationPointer& association) {
   if (session.is_established()) return establish_association(association);
   if (!association->input.empty()) return start_step(association);
   if (!association->is_client) return;
-  association->timer.expires_after(session.get_retransmission_timeout());
+  association->timer.expires_after(
+      session.get_retransmission_timeout() +
+      get_congestion_grace(handlers_.get_own_estimate().congestion_delay));
   association->timer.async_wait(
       [this, weak_association = std::weak_ptr(association)](boost::system::error_code error) {
         const AssociationPointer live = weak_association.lock();

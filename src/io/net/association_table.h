@@ -8,6 +8,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "delivery/relay/token_bucket.h"
 #include "net/datagram_socket.h"
 #include "net/peer_datagram.h"
 #include "net/peer_transport.h"
@@ -29,6 +30,11 @@ class AssociationTable {
   static constexpr std::size_t kMaxPendingCountPerHost = 128;
   static constexpr std::size_t kMaxPendingCount = 1024;
   static constexpr std::size_t kMaxAssociationCount = 16384;
+  // Of the dials that are not urgent, above kMaxDialLoadDelay. The burst replaces the peers of a
+  // lost cabinet.
+  static constexpr double kDialBurstCount = 16;
+  static constexpr double kStressedDialsPerSecond = 2;
+  static constexpr Duration kMaxDialLoadDelay = 200ms;
 
   struct Handlers {
     // The peer has a new association, or has lost the one on which packets were sent. The result
@@ -40,6 +46,7 @@ class AssociationTable {
     std::function<void()> on_input_end;  // Follows the packets of each wakeup.
     // For failures that can repeat with every datagram.
     std::function<void(std::string_view name, std::string detail)> on_warning;
+    std::function<LinkEstimate()> get_own_estimate;  // Of the link of this process to itself.
   };
 
   // `options` and `statistics` outlive this object. Throws Error("listen_failed").
@@ -54,7 +61,7 @@ class AssociationTable {
   void set_faults(EmulatedFaults faults) { faults_ = std::move(faults); }
 
   // Dials unless a handshake is running, or earlier ones were refused a moment ago. The handshakes
-  // of an urgent peer precede others.
+  // of an urgent peer precede others, which draw on a budget while this process is under load.
   void dial_peer(const NodeId& id, const Endpoint& endpoint, bool is_urgent);
   // Sends packets while `write_packet` produces one. Returns false if the peer has no association.
   bool send_packets(const NodeId& id, const std::function<bool(std::string&)>& write_packet);
@@ -101,6 +108,7 @@ class AssociationTable {
   std::unordered_map<AssociationId, AssociationPointer> associations_;
   std::unordered_map<NodeId, Peer> peers_;
   std::multimap<boost::asio::ip::address, AssociationId> pending_ids_;
+  delivery::TokenBucket dial_budget_{kDialBurstCount, kStressedDialsPerSecond};
   std::string packet_;  // Scratch space.
   DatagramSocket socket_;
 };

@@ -64,7 +64,8 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
                       {std::bind_front(&Implementation::handle_association_change, this),
                        std::bind_front(&Implementation::handle_packet, this),
                        std::bind_front(&Implementation::handle_input_end, this),
-                       std::bind_front(&Implementation::report_warning, this)}),
+                       std::bind_front(&Implementation::report_warning, this),
+                       [this] { return link_group_.get_estimate(MonotonicClock::now()); }}),
         wake_timer_(io_context, std::bind_front(&Implementation::wake_links, this)),
         sweep_timer_(io_context) {}
 
@@ -145,8 +146,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
   [[nodiscard]] LinkEstimate get_link(const NodeId& id, MonotonicTime now) const {
     const auto entry = peers_.find(id);
     if (entry != peers_.end() && entry->second.link) return entry->second.link->get_estimate(now);
-    return {.processing_delay = link_group_.processing_delay.get_delay(now),
-            .waits = link_group_.processing_delay.get_totals()};
+    return link_group_.get_estimate(now);
   }
 
   [[nodiscard]] std::vector<LinkStatus> list_links() const {

@@ -5,7 +5,7 @@
 namespace vmesh::link {
 
 void AckTracker::record_packet(const PacketHeader& header, AckUrgency urgency,
-                               MonotonicTime arrival_time) {
+                               AckUrgency gap_urgency, MonotonicTime arrival_time) {
   const PacketNumber expected = ack_.ranges.empty() ? 0 : ack_.ranges.front().last + 1;
   if (header.number >= expected) highest_arrival_time_ = arrival_time;
   ack_.link_id = header.link_id;
@@ -13,7 +13,8 @@ void AckTracker::record_packet(const PacketHeader& header, AckUrgency urgency,
   has_new_packet_ = true;
   has_new_gap_ |= header.number > expected;
   if (urgency == AckUrgency::kNone) return;
-  deadline_ = std::min(deadline_, arrival_time + (has_new_gap_ ? 0s : get_max_ack_delay(urgency)));
+  if (has_new_gap_) urgency = std::max(urgency, gap_urgency);
+  deadline_ = std::min(deadline_, arrival_time + get_max_ack_delay(urgency));
 }
 
 void AckTracker::insert_number(PacketNumber number) {

@@ -10,8 +10,9 @@ namespace vmesh::link {
 // Records which packets have arrived, and decides when to acknowledge them.
 class AckTracker {
  public:
-  // `urgency` may exceed that of the header.
-  void record_packet(const PacketHeader& header, AckUrgency urgency, MonotonicTime arrival_time);
+  // `urgency` may exceed that of the header. After a gap, it is at least `gap_urgency`.
+  void record_packet(const PacketHeader& header, AckUrgency urgency, AckUrgency gap_urgency,
+                     MonotonicTime arrival_time);
   // Appends an acknowledgement if it fits. Requires has_new_packet.
   void write_ack(std::string& packet, std::size_t max_size, const ReceiverLoad& load,
                  MonotonicTime now);

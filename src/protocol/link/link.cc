@@ -23,6 +23,12 @@ constexpr Duration kMaxProbeReservation = 1s;
 constexpr double kMaxProcessLossRatio = 0.12;
 // Beside such a wait, nobody notices the round trip of a repair.
 constexpr Duration kMaxProcessingDelay = 250ms;
+// Above the jitter of a healthy network. Redundant packets would then lengthen a shared queue.
+constexpr Duration kMaxCongestionDelay = 30ms;
+// Beside such a queue, nobody notices a late acknowledgement.
+constexpr Duration kRelaxedCongestionDelay = 100ms;
+// Only links that carry channels measure congestion. Those to controllers may take another path.
+constexpr Duration kChannelMessageLifetime = 5s;
 // Beyond it, a receiver keeps further bulk messages at their senders.
 constexpr Duration kMaxBacklogWait = 50ms;
 // A quarter of the smallest window.
@@ -34,7 +40,14 @@ std::size_t get_lane_index(Lane lane) { return lane == Lane::kBulk ? 1 : 0; }
 
 }  // namespace
 
+LinkEstimate LinkGroup::get_estimate(MonotonicTime now) const {
+  return {.processing_delay = processing_delay.get_delay(now),
+          .congestion_delay = congestion.get_delay(now),
+          .waits = processing_delay.get_totals()};
+}
+
 bool Link::queue_message(OutgoingMessage message, MonotonicTime now) {
+  if (message.log_id.channel_id != 0) channel_message_time_ = now;
   if (message.lane == Lane::kStream) rate_controller_.record_demand(message.get_size(), now);
   bool is_queued = false;
   if (message.lane != Lane::kDatagram) {
@@ -56,7 +69,15 @@ void Link::handle_packet(std::string_view bytes, MonotonicTime arrival_time,
   if (packet.levels) check_levels(*packet.levels);
   if (peer_id_ && peer_id_ != packet.header.link_id) reset_peer_state();
   peer_id_ = packet.header.link_id;
-  if (packet.ack && packet.ack->link_id == id_) handle_ack(*packet.ack, arrival_time);
+  const Duration inbound_delay =
+      queue_meter_.measure_arrival(packet.header.send_time, arrival_time);
+  if (packet.ack) report_time_ = std::max(report_time_, arrival_time - inbound_delay);
+  const std::optional<Duration> round_trip = packet.ack && packet.ack->link_id == id_
+                                                 ? handle_ack(*packet.ack, arrival_time)
+                                                 : std::nullopt;
+  record_queue_delay(
+      round_trip ? queue_meter_.measure_round_trip(*round_trip, arrival_time) : inbound_delay,
+      arrival_time);
   for (const std::string_view datagram : packet.datagrams) {
     messages.push_back({.lane = Lane::kDatagram, .bytes = std::string(datagram)});
   }
@@ -68,7 +89,10 @@ void Link::handle_packet(std::string_view bytes, MonotonicTime arrival_time,
       urgency = std::max(urgency, AckUrgency::kPrompt);
     }
   }
-  if (is_stored) ack_tracker_.record_packet(packet.header, urgency, arrival_time);
+  if (!is_stored) return;
+  const AckUrgency gap_urgency =
+      congestion_delay_ > kRelaxedCongestionDelay ? AckUrgency::kDelayed : AckUrgency::kImmediate;
+  ack_tracker_.record_packet(packet.header, urgency, gap_urgency, arrival_time);
 }
 
 void Link::check_levels(ProtocolLevelRange peer_levels) const {
@@ -85,26 +109,47 @@ Duration Link::get_bulk_pause(MonotonicTime now) const {
              : Duration::zero();
 }
 
-void Link::handle_ack(const AckFrame& ack, MonotonicTime arrival_time) {
+std::optional<Duration> Link::handle_ack(const AckFrame& ack, MonotonicTime arrival_time) {
   peer_processing_delay_.record_wait(ack.load.processing_delay, arrival_time);
+  peer_congestion_delay_.add_sample(std::min(ack.load.congestion_delay, CongestionMeter::kMaxDelay),
+                                    arrival_time);
   const std::size_t unacked_bytes = loss_detector_.get_bytes_in_flight();
   const auto stall_time = loss_detector_.get_stall_time();
   const auto round_trip = loss_detector_.handle_ack(ack, arrival_time);
   bulk_credit_.handle_ack(ack.load.bulk_pause, unacked_bytes - loss_detector_.get_bytes_in_flight(),
                           rate_controller_.get_window(), arrival_time);
   unreported_bytes_ = std::min(unreported_bytes_, loss_detector_.get_bytes_in_flight());
-  if (loss_detector_.get_stall_time()) return;
+  if (loss_detector_.get_stall_time()) return round_trip;
   is_circuit_open_ = false;
   if (stall_time && arrival_time - *stall_time > 4 * estimator_.get_round_trip()) {
     rate_controller_.discard_round(arrival_time);
   }
-  if (!round_trip) return;
+  if (!round_trip) return std::nullopt;
   rate_controller_.record_round_trip(
       *round_trip,
       {estimator_.get_isolated_loss_ratio(),
        arrival_time - senders_[0].find_oldest_queue_time().value_or(arrival_time)},
       arrival_time);
   if (rate_controller_.is_congested()) estimator_.record_congestion(arrival_time);
+  return round_trip;
+}
+
+// A rate controller that has drained the network's queue keeps the backlog here.
+void Link::record_queue_delay(Duration network_delay, MonotonicTime now) {
+  if (now - channel_message_time_ > kChannelMessageLifetime) return;
+  group_.congestion.record_queue_delay(id_, network_delay + get_backlog_delay(), now);
+}
+
+// The age of the backlog would also count the wait for a peer that is short of CPU time.
+Duration Link::get_backlog_delay() const {
+  return from_seconds(static_cast<double>(senders_[0].get_unsent_bytes()) / get_send_rate());
+}
+
+void Link::update_congestion_delay(MonotonicTime now) {
+  const Duration delay =
+      std::max(group_.congestion.get_delay(now), peer_congestion_delay_.get_delay(now));
+  congestion_delay_ = delay > kMaxCongestionDelay ? delay : Duration::zero();
+  loss_detector_.set_congestion_delay(congestion_delay_);
 }
 
 // The peer has restarted, or has discarded its link.
@@ -112,6 +157,7 @@ void Link::reset_peer_state() {
   receivers_ = {};
   ack_tracker_ = {};
   peer_processing_delay_ = {};
+  queue_meter_.reset_offset();
   bulk_credit_ = {};
   has_delivered_levels_ = false;
   loss_detector_.abandon_packets();
@@ -138,6 +184,7 @@ void Link::handle_loss(const SentPacket& packet) {
 }
 
 bool Link::write_packet(std::string& packet, MonotonicTime now) {
+  if (std::exchange(write_time_, now) != now) update_congestion_delay(now);
   loss_detector_.detect_losses(now);
   expire_messages(now);
   packet.assign(kPacketHeaderSize, '\0');
@@ -184,9 +231,11 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
   }
   if (ack_tracker_.has_new_packet()) {
     ack_tracker_.write_ack(packet, max_size,
-                           {group_.processing_delay.get_delay(now), get_bulk_pause(now)}, now);
+                           {group_.processing_delay.get_delay(now),
+                            group_.congestion.get_delay(now), get_bulk_pause(now)},
+                           now);
   }
-  store_header(packet, {id_, loss_detector_.get_next_number(), sent.urgency});
+  store_header(packet, {id_, loss_detector_.get_next_number(), sent.urgency, to_timestamp(now)});
   sent.size = static_cast<std::uint16_t>(packet.size());
   if (!sent.shards.empty()) rate_controller_.record_transmission(packet.size(), now);
   loss_detector_.record_packet(std::move(sent));
@@ -228,15 +277,18 @@ AckUrgency Link::write_shards(PacketDraft& draft, MonotonicTime now) {
     return AckUrgency::kImmediate;
   }
   if (is_lazy) return AckUrgency::kLazy;
+  if (congestion_delay_ > kRelaxedCongestionDelay) return AckUrgency::kRelaxed;
   // A burst of loss takes a message with its parity, which only the timeout then repairs.
-  return draft.awaited_message_size > kMinPromptMessageSize && adds_redundancy
-             ? AckUrgency::kPrompt
+  if (draft.awaited_message_size > kMinPromptMessageSize && adds_redundancy)
+    return AckUrgency::kPrompt;
+  return loss_ratio > 0 && !has_backlog && group_.loss.has_only_isolated_losses()
+             ? AckUrgency::kRelaxed
              : AckUrgency::kDelayed;
 }
 
 // Redundant packets would then add to the cause.
 bool Link::is_stressed(MonotonicTime now) const {
-  return group_.loss.get_ratio() > kMaxProcessLossRatio ||
+  return congestion_delay_ > Duration::zero() || group_.loss.get_ratio() > kMaxProcessLossRatio ||
          group_.processing_delay.exceeds(kMaxProcessingDelay, now) ||
          peer_processing_delay_.exceeds(kMaxProcessingDelay, now);
 }
@@ -272,9 +324,9 @@ MonotonicTime Link::get_probe_time() const {
   if (!stall_time || std::ranges::all_of(senders_, &LaneSender::is_empty)) {
     return MonotonicTime::max();
   }
-  return std::max(reserved_probe_time_,
-                  last_probe_time_ + std::clamp((last_probe_time_ - *stall_time) / 16,
-                                                kMinProbeInterval, kMaxProbeInterval));
+  return std::max(reserved_probe_time_, last_probe_time_ + 2 * congestion_delay_ +
+                                            std::clamp((last_probe_time_ - *stall_time) / 16,
+                                                       kMinProbeInterval, kMaxProbeInterval));
 }
 
 MonotonicTime Link::get_deadline() const {
@@ -294,10 +346,12 @@ LinkEstimate Link::get_estimate(MonotonicTime now) const {
   LinkEstimate estimate = estimator_.get_estimate(now);
   estimate.network_queue_delay = rate_controller_.get_queue_delay();
   estimate.base_round_trip = rate_controller_.get_base_round_trip();
-  // The age of the backlog would also count the wait for a peer that is short of CPU time.
-  const auto unsent_bytes = static_cast<double>(senders_[0].get_unsent_bytes());
-  estimate.queue_delay =
-      estimate.network_queue_delay + from_seconds(unsent_bytes / get_send_rate());
+  estimate.queue_delay = estimate.network_queue_delay + get_backlog_delay();
+  estimate.congestion_delay = group_.congestion.get_delay(now);
+  estimate.peer_congestion_delay =
+      std::max(peer_congestion_delay_.get_delay(now),
+               group_.congestion.is_report_outdated(report_time_, now) ? estimate.congestion_delay
+                                                                       : Duration::zero());
   estimate.processing_delay =
       group_.processing_delay.get_delay(now) + peer_processing_delay_.get_delay(now);
   return estimate;

@@ -10,6 +10,7 @@
 
 #include "link/ack_tracker.h"
 #include "link/bulk_credit.h"
+#include "link/congestion_meter.h"
 #include "link/lane_receiver.h"
 #include "link/lane_sender.h"
 #include "link/link_estimator.h"
@@ -23,6 +24,10 @@ namespace vmesh::link {
 
 // What the links of one process share. Outlives them.
 struct LinkGroup {
+  // Returns the estimate for a peer that has no link, and for the process itself.
+  [[nodiscard]] LinkEstimate get_estimate(MonotonicTime now) const;
+
+  CongestionMeter congestion;
   LossHistory loss;
   ProcessingDelay processing_delay;  // The host records the wait of each message that it handles.
   LinkStatistics statistics;
@@ -77,7 +82,10 @@ class Link final : private LossDetector::Listener {
 
   void handle_delivery(const SentPacket& packet) override;
   void handle_loss(const SentPacket& packet) override;
-  void handle_ack(const AckFrame& ack, MonotonicTime arrival_time);
+  // Returns a sample of the round trip, if `ack` gives one.
+  std::optional<Duration> handle_ack(const AckFrame& ack, MonotonicTime arrival_time);
+  void record_queue_delay(Duration network_delay, MonotonicTime now);
+  void update_congestion_delay(MonotonicTime now);
   void reset_peer_state();
   void check_levels(ProtocolLevelRange peer_levels) const;
   void write_datagrams(std::string& packet);
@@ -86,6 +94,7 @@ class Link final : private LossDetector::Listener {
   AckUrgency write_shards(PacketDraft& draft, MonotonicTime now);
   // MonotonicTime::max() if there is no shard that only time holds back. Disregards the pacer.
   [[nodiscard]] MonotonicTime get_shard_time() const;
+  [[nodiscard]] Duration get_backlog_delay() const;  // Of Lane::kStream.
   [[nodiscard]] bool is_stressed(MonotonicTime now) const;
   [[nodiscard]] Duration get_bulk_pause(MonotonicTime now) const;
   [[nodiscard]] MonotonicTime get_probe_time() const;
@@ -101,6 +110,14 @@ class Link final : private LossDetector::Listener {
   std::array<LaneReceiver, 2> receivers_;
   AckTracker ack_tracker_;
   ProcessingDelay peer_processing_delay_;
+  DecayingPeak peer_congestion_delay_{CongestionMeter::kHalfLife};
+  MonotonicTime report_time_ = kDistantPast;  // When the peer sent its latest report of that.
+  // The higher one of both processes, or 0 if that is as low as on a healthy network.
+  Duration congestion_delay_{};
+  MonotonicTime write_time_ =
+      kDistantPast;  // Of the last call of write_packet, which updates that.
+  PathQueueMeter queue_meter_;
+  MonotonicTime channel_message_time_ = kDistantPast;  // Of the last message that names a channel.
   MonotonicTime last_probe_time_ = kDistantPast;
   PathMtu path_mtu_;
   BulkCredit bulk_credit_;

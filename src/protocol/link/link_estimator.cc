@@ -17,10 +17,14 @@ constexpr double kPriorPacketCount = 10;
 
 }  // namespace
 
-void LossHistory::record_packet(bool begins_loss) {
+void LossHistory::record_packet(std::size_t lost_count) {
   packet_count_ = std::min(packet_count_ + 1, kHistoryPacketCount);
-  ratio_ += ((begins_loss ? 1 : 0) - ratio_) / packet_count_;
-  if (ratio_ < 1e-9) ratio_ = 0;  // Avoids denormal numbers.
+  const auto update_ratio = [this](double& ratio, bool is_counted) {
+    ratio += ((is_counted ? 1 : 0) - ratio) / packet_count_;
+    if (ratio < 1e-9) ratio = 0;  // Avoids denormal numbers.
+  };
+  update_ratio(ratio_, lost_count > 0);
+  update_ratio(burst_ratio_, lost_count > 1);
 }
 
 double LossHistory::estimate_ratio(const LossHistory& prior) const {
@@ -59,10 +63,11 @@ void LinkEstimator::record_outcome(MonotonicTime send_time, std::size_t size, bo
   delivered_bytes_ += static_cast<double>(size);
   const std::size_t run_length = std::exchange(run_length_, 0);
   const bool is_outage = run_length > 2 && run_end_time_ - run_start_time_ >= kMinOutageDuration;
-  lost_count_ += is_outage ? 1 : static_cast<double>(run_length);
+  const std::size_t lost_count = is_outage ? 1 : run_length;
+  lost_count_ += static_cast<double>(lost_count);
   if (send_time <= congestion_time_) return;
-  loss_.record_packet(run_length > 0);
-  process_loss_->record_packet(run_length > 0);
+  loss_.record_packet(lost_count);
+  process_loss_->record_packet(lost_count);
 }
 
 LinkEstimate LinkEstimator::get_estimate(MonotonicTime now) const {

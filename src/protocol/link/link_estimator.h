@@ -11,13 +11,17 @@ namespace vmesh::link {
 // repairs isolated losses only, so a burst or an outage counts once.
 class LossHistory {
  public:
-  void record_packet(bool begins_loss);
+  // For each delivered packet, with the count of those lost just before it, or 1 for an outage.
+  void record_packet(std::size_t lost_count);
+  // True if few losses take a second packet, such as the duplicate of the first.
+  [[nodiscard]] bool has_only_isolated_losses() const { return burst_ratio_ < ratio_ / 8; }
   [[nodiscard]] double get_ratio() const { return ratio_; }
   // Relies on `prior` until this history has enough packets.
   [[nodiscard]] double estimate_ratio(const LossHistory& prior) const;
 
  private:
   double ratio_ = 0;
+  double burst_ratio_ = 0;  // Of the packets that begin a run of two or more.
   double packet_count_ = 0;
 };
 

@@ -13,7 +13,7 @@ using State = SentPacket::State;
 constexpr std::size_t kMinCapacity = 8;
 constexpr std::size_t kMaxIdleCapacity = 512;
 constexpr Duration kTimerGranularity = 2ms;
-constexpr Duration kMaxSampledAckDelay = 100ms;
+constexpr Duration kMaxSampledAckDelay = 300ms;
 // Enough to replace a burst of losses at the tail, without repeating a window to a paused peer.
 constexpr std::size_t kMaxTimeoutCount = 48;
 
@@ -114,11 +114,13 @@ MonotonicTime LossDetector::get_loss_time(PacketNumber number) const {
   const SentPacket& packet = packets_[number - first_number_];
   const Duration delay = estimator_.get_round_trip() + reordering_delay_ + kTimerGranularity;
   if (number < acked_limit_) return packet.send_time + delay;
-  // On a clean link, the peer is more likely late than the packets lost.
-  if (timeout_count_ >= (estimator_.has_recent_loss() ? kMaxTimeoutCount : 1)) {
+  // On a clean or congested link, the packets are more likely late than lost.
+  const bool expects_loss = estimator_.has_recent_loss() && congestion_delay_ == Duration::zero();
+  if (timeout_count_ >= (expects_loss ? kMaxTimeoutCount : 1)) {
     return get_wait_start_time(packet) + kMaxPacketAge;
   }
-  return packet.ack_due_time + delay + 4 * estimator_.get_round_trip_variation();
+  return packet.ack_due_time + delay + 4 * estimator_.get_round_trip_variation() +
+         congestion_delay_;
 }
 
 void LossDetector::resolve_packet(SentPacket& packet, State state) {

@@ -14,7 +14,7 @@ enum FrameType : std::uint8_t { kPadding, kAck, kDatagram, kStreamShard, kBulkSh
 
 constexpr std::uint8_t kWideFlag = 0x80;  // In the byte of the shard index.
 constexpr std::size_t kNumberSize = 6;
-constexpr std::size_t kAckHeaderSize = 19;
+constexpr std::size_t kAckHeaderSize = 21;
 constexpr std::size_t kAckRangeSize = 4;
 constexpr std::uint64_t kMaxRangeField = UINT16_MAX;
 
@@ -37,6 +37,7 @@ AckFrame read_ack(ByteReader& reader) {
   ack.link_id = reader.read_integer(4);
   ack.delay = std::chrono::microseconds(reader.read_integer(4));
   ack.load.processing_delay = std::chrono::milliseconds(reader.read_integer(2));
+  ack.load.congestion_delay = std::chrono::milliseconds(reader.read_integer(2));
   ack.load.bulk_pause = std::chrono::milliseconds(reader.read_integer(1));
   PacketNumber number = read_number(reader);
   const std::size_t range_count = reader.read_integer(1);
@@ -92,6 +93,7 @@ void parse_packet(std::string_view bytes, Packet& packet) {
   packet.header.number = read_number(reader);
   packet.header.urgency =
       std::min(static_cast<AckUrgency>(reader.read_integer(1)), AckUrgency::kImmediate);
+  packet.header.send_time = reader.read_integer(sizeof(Timestamp));
   packet.levels.reset();
   packet.ack.reset();
   packet.datagrams.clear();
@@ -123,7 +125,8 @@ void parse_packet(std::string_view bytes, Packet& packet) {
 void store_header(std::string& packet, const PacketHeader& header) {
   char* output = store_big_endian(packet.data(), header.link_id, 4);
   output = store_big_endian(output, header.number, kNumberSize);
-  store_big_endian(output, static_cast<std::uint8_t>(header.urgency), 1);
+  output = store_big_endian(output, static_cast<std::uint8_t>(header.urgency), 1);
+  store_big_endian(output, header.send_time, sizeof(Timestamp));
 }
 
 bool try_append_ack(std::string& packet, const AckFrame& ack, std::size_t max_size) {
@@ -134,6 +137,7 @@ bool try_append_ack(std::string& packet, const AckFrame& ack, std::size_t max_si
   append_big_endian(packet, ack.link_id, 4);
   append_big_endian(packet, std::clamp<std::int64_t>(ack.delay / 1us, 0, UINT32_MAX), 4);
   append_big_endian(packet, ack.load.processing_delay / 1ms, 2);
+  append_big_endian(packet, ack.load.congestion_delay / 1ms, 2);
   append_big_endian(packet, std::min<std::int64_t>(ack.load.bulk_pause / 1ms, UINT8_MAX), 1);
   PacketNumber number = ack.ranges.front().last;
   append_big_endian(packet, number, kNumberSize);

@@ -20,13 +20,18 @@ namespace vmesh::link {
 using LinkId = std::uint32_t;  // Random. Distinguishes a link from its predecessors.
 using PacketNumber = std::uint64_t;
 using MessageNumber = std::uint64_t;  // Consecutive within a lane.
+using Timestamp = std::uint16_t;      // Milliseconds of a monotonic clock. It wraps around.
+
+[[nodiscard]] constexpr Timestamp to_timestamp(MonotonicTime time) {
+  return static_cast<Timestamp>(time.time_since_epoch() / 1ms);
+}
 
 // With the association's prefix, the cipher, UDP and IPv6, a packet fits into an MTU of 1,280.
 inline constexpr std::size_t kBasePacketSize = 1202;
 // These fit into an MTU of 1,500 and of 9,000. See PathMtu.
-inline constexpr std::size_t kWidePacketSize = 1406;
+inline constexpr std::size_t kWidePacketSize = 1408;
 inline constexpr std::size_t kLargePacketSize = 8400;
-inline constexpr std::size_t kPacketHeaderSize = 11;
+inline constexpr std::size_t kPacketHeaderSize = 13;
 inline constexpr std::size_t kLevelsFrameSize = 7;
 inline constexpr std::size_t kDatagramHeaderSize = 3;
 inline constexpr std::size_t kShardHeaderSize = 19;
@@ -79,12 +84,13 @@ struct BlockLayout {
 };
 
 // When the receiver must acknowledge a packet. With kNone, it waits for a packet of its own.
-enum class AckUrgency : std::uint8_t { kNone, kLazy, kDelayed, kPrompt, kImmediate };
+enum class AckUrgency : std::uint8_t { kNone, kLazy, kRelaxed, kDelayed, kPrompt, kImmediate };
 
 [[nodiscard]] constexpr Duration get_max_ack_delay(AckUrgency urgency) {
   if (urgency == AckUrgency::kImmediate) return {};
   // Longer than a segment, so that an exchange that recurs with each one needs no further packet.
   if (urgency == AckUrgency::kLazy) return 2500ms;
+  if (urgency == AckUrgency::kRelaxed) return 250ms;
   return urgency == AckUrgency::kPrompt ? Duration(5ms) : Duration(50ms);
 }
 
@@ -102,6 +108,7 @@ using AckRanges = boost::container::static_vector<PacketRange, kMaxAckRangeCount
 // The state of the process that acknowledges.
 struct ReceiverLoad {
   Duration processing_delay{};  // See ProcessingDelay.
+  Duration congestion_delay{};  // See CongestionMeter.
   Duration bulk_pause{};  // It has a backlog, and wants no shard of Lane::kBulk for this long.
 };
 
@@ -130,6 +137,7 @@ struct PacketHeader {
   LinkId link_id = 0;
   PacketNumber number = 0;
   AckUrgency urgency = AckUrgency::kNone;
+  Timestamp send_time = 0;
 };
 
 // Refers to the parsed bytes.

@@ -1,9 +1,8 @@
 #pragma once
 
 #include <algorithm>
-#include <cmath>
 
-#include "core/time.h"
+#include "link/decaying_peak.h"
 #include "runtime/queue_meter.h"
 
 namespace vmesh::link {
@@ -16,28 +15,20 @@ class ProcessingDelay {
 
   void record_wait(Duration wait, MonotonicTime now) {
     totals_.add_wait(wait);
-    if (wait <= get_delay(now)) return;
-    peak_ = std::min(wait, kMaxDelay);
-    peak_time_ = now;
+    peak_.add_sample(std::min(wait, kMaxDelay), now);
   }
 
-  [[nodiscard]] Duration get_delay(MonotonicTime now) const {
-    const double age = to_seconds(std::max(now, peak_time_) - peak_time_);
-    return from_seconds(to_seconds(peak_) * std::exp2(-age / to_seconds(kHalfLife)));
-  }
-
+  [[nodiscard]] Duration get_delay(MonotonicTime now) const { return peak_.get_delay(now); }
   [[nodiscard]] bool exceeds(Duration limit, MonotonicTime now) const {
-    return peak_ > limit && get_delay(now) > limit;
+    return peak_.exceeds(limit, now);
   }
-
   [[nodiscard]] WaitTotals get_totals() const { return totals_; }
 
  private:
   static constexpr Duration kHalfLife = 500ms;
 
   WaitTotals totals_;
-  Duration peak_{};
-  MonotonicTime peak_time_ = kDistantPast;
+  DecayingPeak peak_{kHalfLife};
 };
 
 }  // namespace vmesh::link

@@ -74,7 +74,7 @@ std::optional<Grant> Candidate::handle_reply(const NodeId& source, const pb::Mes
         const Reply* notice = find_reply(replica, pb::LeaseReply::RESULT_AVAILABLE);
         return notice != nullptr &&
                context_.get_time() - notice->time < context_.get_settings().lease_duration / 2 +
-                                                        context_.get_link(replica).processing_delay;
+                                                        context_.get_link(replica).get_load_delay();
       })) {
     begin_request(highest_epoch_ + 1, reply, context_.get_time());
   }
@@ -169,8 +169,8 @@ std::optional<Grant> Candidate::collect_grant() {
 }
 
 MonotonicTime Candidate::get_withdrawal_time() const {
-  const Duration timeout = context_.get_settings().lease_duration +
-                           get_quorum_processing_delay(context_, get_membership());
+  const Duration timeout =
+      context_.get_settings().lease_duration + get_quorum_allowance(context_, get_membership());
   return request_->start_time + (request_->refused && !request_->quorum_time
                                      ? std::min(timeout, request_->refusal_timeout)
                                      : timeout);

@@ -133,7 +133,7 @@ void FrameReader::schedule_timeout() {
   const MonotonicTime late_time =
       due_times_.front().second + context_.get_settings().heartbeat_interval;
   timer_.schedule_by(std::max(late_time, review_time_ + kLateReviewInterval) +
-                     context_.get_link(source_).processing_delay);
+                     context_.get_link(source_).get_load_delay());
 }
 
 void FrameReader::handle_timeout() {

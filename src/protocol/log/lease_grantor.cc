@@ -4,6 +4,7 @@
 
 #include "core/cause.h"
 #include "log/sessions.h"
+#include "runtime/congestion.h"
 
 namespace vmesh::log {
 
@@ -171,7 +172,13 @@ void LeaseGrantor::set_stalled(bool stalled) {
 }
 
 MonotonicTime LeaseGrantor::get_vacancy_time() const {
-  return std::min(expiry_time_, stall_time_.value_or(expiry_time_));
+  MonotonicTime time = expiry_time_;
+  // The renewal may be in a queue that has grown since the last one. A new lease needs no lookup.
+  if (!release_ && !fence_.holder().empty() &&
+      context_.get_time() >= time - context_.get_settings().lease_duration / 2) {
+    time += get_congestion_grace(get_replica_congestion(context_.get_link(fence_.holder())));
+  }
+  return std::min(time, stall_time_.value_or(time));
 }
 
 bool LeaseGrantor::is_unassigned() const {

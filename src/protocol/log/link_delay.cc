@@ -5,6 +5,7 @@
 #include <map>
 
 #include "core/channel.h"
+#include "runtime/congestion.h"
 
 namespace vmesh::log {
 namespace {
@@ -56,12 +57,37 @@ bool is_measurably_lower(const Context& context, Duration alternative, Duration 
 
 Duration get_retry_interval(const Context& context, const NodeId& peer) {
   const LinkEstimate link = context.get_link(peer);
-  return get_network_timeout(context.get_settings(), link) + link.processing_delay;
+  return get_network_timeout(context.get_settings(), link) + link.processing_delay +
+         get_congestion_allowance(link);
 }
 
 Duration get_quorum_processing_delay(const Context& context, const pb::Membership& membership) {
   return get_quorum_delay(context, membership, [&](const Context&, const NodeId& replica) {
     return context.get_link(replica).processing_delay;
+  });
+}
+
+Duration get_quorum_load_delay(const Context& context, const pb::Membership& membership) {
+  return get_quorum_delay(context, membership, [&](const Context&, const NodeId& replica) {
+    return context.get_link(replica).get_load_delay();
+  });
+}
+
+Duration get_quorum_grace(const Context& context, const pb::Membership& membership) {
+  return get_quorum_delay(context, membership, [&](const Context&, const NodeId& replica) {
+    return get_congestion_grace(get_holder_congestion(context.get_link(replica)));
+  });
+}
+
+bool is_quorum_congested(const Context& context, const pb::Membership& membership) {
+  return get_quorum_grace(context, membership) > get_congestion_grace(kSevereCongestionDelay);
+}
+
+Duration get_quorum_allowance(const Context& context, const pb::Membership& membership) {
+  return get_quorum_delay(context, membership, [&](const Context&, const NodeId& replica) {
+    const LinkEstimate link = context.get_link(replica);
+    // The holder must not give up first, and a new lease counts from a round trip before its grant.
+    return link.processing_delay + 2 * get_congestion_allowance(link, get_holder_congestion(link));
   });
 }
 

@@ -30,4 +30,18 @@ namespace vmesh::log {
 [[nodiscard]] Duration get_quorum_processing_delay(const Context& context,
                                                    const pb::Membership& membership);
 
+// The same with the congestion of the network. It spaces the messages that would add to either.
+[[nodiscard]] Duration get_quorum_load_delay(const Context& context,
+                                             const pb::Membership& membership);
+
+// Returns the congestion grace that a quorum of `membership` gives its own peers.
+[[nodiscard]] Duration get_quorum_grace(const Context& context, const pb::Membership& membership);
+
+// True if a quorum of `membership` is so congested that no other writer would commit sooner.
+[[nodiscard]] bool is_quorum_congested(const Context& context, const pb::Membership& membership);
+
+// Returns by how much load may delay the replies of a quorum of `membership`, without a failure.
+[[nodiscard]] Duration get_quorum_allowance(const Context& context,
+                                            const pb::Membership& membership);
+
 }  // namespace vmesh::log

@@ -5,6 +5,7 @@
 
 #include "core/channel.h"
 #include "log/link_delay.h"
+#include "runtime/congestion.h"
 
 namespace vmesh::log {
 namespace {
@@ -15,6 +16,11 @@ constexpr Duration kPenaltyHalfLife = 10s;
 constexpr int kPeakDecayDivisor = 4;
 constexpr Duration kMinSampleInterval = 10ms;
 constexpr std::size_t kMaxSampleCount = 256;
+// Replicas that share the cause of a lag have measured it this long after it exceeds the budget.
+constexpr Duration kReportMargin = 400ms;
+// Below it, no burst is long enough to silence a link that has just become slow.
+constexpr std::uint64_t kMinBurstBytesPerSecond = 16 << 10;
+constexpr double kDegradedLossRatio = 0.1;
 
 Duration get_round_trip(const Context& context, const NodeId& peer) {
   return context.get_link(peer).round_trip;
@@ -69,11 +75,26 @@ bool MovePolicy::should_leave_link(Duration alternative_delay) const {
       network_lag_ < context_.get_settings().lease_duration / 2) {
     return false;
   }
+  // Any successor would meet the replicas' congestion, and add to it.
+  if (is_quorum_congested(context_, get_voters()) || awaits_reports()) return false;
   // A protocol thread that is late also sends and acknowledges packets late.
-  const Duration uncertainty = get_quorum_processing_delay(context_, get_voters());
+  const Duration uncertainty = get_quorum_processing_delay(context_, get_voters()) +
+                               2 * get_quorum_grace(context_, get_voters());
   return is_measurably_lower(context_,
                              std::max({alternative_delay, get_best_link_delay(), uncertainty}),
                              get_quorum_delay(context_, get_voters(), get_session_delay));
+}
+
+// On a busy link, silence may be a burst at a new rate limit that all nodes share. Once this node
+// has measured the queue, its links presume that of their peers until a later report.
+bool MovePolicy::awaits_reports() const {
+  if (context_.get_link(context_.get_node_id()).congestion_delay > kSevereCongestionDelay)
+    return false;
+  return !has_quorum(get_voters(), [&](const NodeId& replica) {
+    const LinkEstimate link = context_.get_link(replica);
+    return link.loss_ratio > kDegradedLossRatio || link.delivery_bytes_per_second < kMinBurstBytesPerSecond ||
+           link.last_ack_time - link.network_queue_delay >= lags_.front().first + kReportMargin;
+  });
 }
 
 // A new member that does not vote yet would delay every other node too.

@@ -37,6 +37,8 @@ class MovePolicy {
   void raise_penalty();
 
  private:
+  // Requires a lag above the budget.
+  [[nodiscard]] bool awaits_reports() const;
   [[nodiscard]] pb::Membership get_voters() const;
   // Exceeds every delay until a quorum has reported one.
   [[nodiscard]] Duration get_best_link_delay() const;

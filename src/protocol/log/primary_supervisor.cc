@@ -105,14 +105,13 @@ void PrimarySupervisor::check_progress() {
   const MonotonicTime progress_time =
       std::max({idle_time_, log_.get_append_time(), lease.get_grant_time()});
   const Duration wait = now - progress_time;
-  peak_processing_delay_ =
-      wait < settings.lease_duration
-          ? Duration::zero()
-          : std::max(peak_processing_delay_,
-                     context_.get_link(lease.get_fence().holder()).processing_delay);
+  peak_load_delay_ = wait < settings.lease_duration
+                         ? Duration::zero()
+                         : std::max(peak_load_delay_,
+                                    context_.get_link(lease.get_fence().holder()).get_load_delay());
   // The frames wait for both processes, and then the output.
   stall_time_ = is_idle_ ? MonotonicTime::max()
-                         : progress_time + settings.progress_timeout + 2 * peak_processing_delay_;
+                         : progress_time + settings.progress_timeout + 2 * peak_load_delay_;
   lease.set_stalled(now >= stall_time_);
 }
 
@@ -120,7 +119,8 @@ void PrimarySupervisor::announce_expiry(const NodeId& standby) {
   const RecordLog& records = log_.get_records();
   const pb::Checkpoint& checkpoint = records.get_state(records.get_commit_index()).checkpoint();
   if (context_.get_time() < announcement_time_) return;
-  announcement_time_ = context_.get_time() + context_.get_settings().heartbeat_interval;
+  announcement_time_ = context_.get_time() + context_.get_settings().heartbeat_interval +
+                       context_.get_link(standby).get_load_delay() / 2;
   if (checkpoint.paused()) return;
   pb::LeaseReply notice;
   notice.set_result(pb::LeaseReply::RESULT_EXPIRING);
@@ -135,7 +135,7 @@ void PrimarySupervisor::wake_standbys(const std::vector<NodeId>& standbys,
   // A lease that stays vacant has no reachable standby or no quorum.
   const Duration interval = std::clamp((context_.get_time() - wake_time) / 4,
                                        kUrgentHeartbeatInterval, 2 * settings.heartbeat_interval) +
-                            context_.get_link(standbys.front()).processing_delay / 2;
+                            context_.get_link(standbys.front()).get_load_delay() / 2;
   if (context_.get_time() < notice_time_) return;
   notice_time_ = context_.get_time() + interval;
   for (const NodeId& standby : standbys) {
@@ -146,7 +146,7 @@ void PrimarySupervisor::wake_standbys(const std::vector<NodeId>& standbys,
                      ? kInitialRankDelay
                      : std::min(3 * get_retry_interval(context_, standby),
                                 settings.lease_duration / 3 +
-                                    2 * context_.get_link(standby).processing_delay);
+                                    2 * context_.get_link(standby).get_load_delay());
   }
 }
 

@@ -45,7 +45,7 @@ class PrimarySupervisor {
   MonotonicTime notice_time_ = kDistantPast;         // When the next vacancy notices are due.
   MonotonicTime announcement_time_ = kDistantPast;   // When the next expiry notice is due.
   std::optional<MonotonicTime> demand_time_;         // Since when needs_primary has been true.
-  Duration peak_processing_delay_{};  // Of the link to the primary, since its progress became late.
+  Duration peak_load_delay_{};  // Of the link to the primary, since its progress became late.
 };
 
 }  // namespace vmesh::log

@@ -9,6 +9,7 @@
 #include "core/channel.h"
 #include "core/defects.h"
 #include "log/commit_record.h"
+#include "runtime/congestion.h"
 #include "runtime/policy_store.h"
 
 namespace vmesh::log {
@@ -16,6 +17,10 @@ namespace {
 
 constexpr std::size_t kCopyBatchBytes = 2 << 20;
 constexpr Duration kCopyTimeout = 300ms;
+constexpr std::size_t kMaxRepeatedCopyBytes = 32 << 10;
+// A link drops a message that has not begun within 3 s.
+constexpr Duration kMinSentCopyTimeout = 1s;
+constexpr Duration kMaxSentCopyTimeout = 4s;
 constexpr Duration kPeerAbsenceTimeout = 2s;  // Several status intervals.
 constexpr std::size_t kMaxEarlyRecords = 32;
 constexpr std::size_t kMaxFrameLogBytes = 128 << 20;
@@ -250,6 +255,10 @@ void ReplicaLog::handle_heartbeat(const NodeId& source, MonotonicTime renewal_ti
   if (lease.has_release()) return;
   lease.set_renewed(lease_.renew(lease.epoch(), renewal_time));
   lease.set_promised_epoch(lease_.get_promised_epoch());
+  if (lease.renewed() && lease.awaits_network() &&
+      get_replica_congestion(context_.get_link(source)) > kHarmlessCongestionDelay) {
+    append_time_ = context_.get_time();
+  }
 }
 
 void ReplicaLog::advance_commit(Position committed) {
@@ -269,16 +278,30 @@ void ReplicaLog::request_copy(const NodeId& peer) {
       !environment_.wal.accepts_records()) {
     return;
   }
-  copy_deadline_ = context_.get_time() + kCopyTimeout + context_.get_link(peer).processing_delay;
+  copy_deadline_ = context_.get_time() + kCopyTimeout + context_.get_link(peer).get_load_delay();
   pb::Message message = context_.create_message(log_id_);
   *message.mutable_log()->mutable_copy_request() = records_.create_copy_request();
   context_.send(peer, std::move(message));
 }
 
 void ReplicaLog::handle_copy_request(const NodeId& source, const pb::CopyRequest& request) {
+  const MonotonicTime now = context_.get_time();
+  std::erase_if(sent_copies_, [&](const auto& entry) {
+    return now >= entry.second.expiry_time + kMaxSentCopyTimeout;
+  });
+  SentCopy copy{request.SerializeAsString(), kMinSentCopyTimeout};
+  if (const auto sent = sent_copies_.find(source);
+      sent != sent_copies_.end() && sent->second.request == copy.request) {
+    if (now < sent->second.expiry_time) return;
+    copy.timeout = std::min(2 * sent->second.timeout, kMaxSentCopyTimeout);
+  }
   pb::Message message = context_.create_message(log_id_);
   *message.mutable_log()->mutable_copy_reply() =
       records_.create_copy_reply(request, kCopyBatchBytes);
+  if (message.ByteSizeLong() > kMaxRepeatedCopyBytes) {
+    copy.expiry_time = now + copy.timeout;
+    sent_copies_[source] = std::move(copy);
+  }
   context_.send(source, std::move(message));
 }
 

@@ -90,10 +90,17 @@ class ReplicaLog {
   [[nodiscard]] LogIndex get_applied_index() const {
     return store_ ? store_->get_applied_index() : records_.get_commit_index();
   }
-  // When the tail last changed.
+  // When the tail last changed, or the holder's next records were waiting in a congested network.
   [[nodiscard]] MonotonicTime get_append_time() const { return append_time_; }
 
  private:
+  // The last large reply to one peer's copy request.
+  struct SentCopy {
+    std::string request;  // Serialized.
+    Duration timeout{};
+    MonotonicTime expiry_time;  // Until then it may be queued, and is not repeated.
+  };
+
   [[nodiscard]] bool has_space_for(const pb::Record& record) const;
   [[nodiscard]] pb::AppendReply::Result accept_records(const pb::AppendRequest& request);
   [[nodiscard]] bool append_record(const pb::Record& record);
@@ -121,6 +128,7 @@ class ReplicaLog {
   MonotonicTime append_time_;
   MonotonicTime copy_deadline_ = kDistantPast;  // In the future while a copy request is pending.
   NodeId deferred_copy_source_;                 // Set while adopt_base waits for the archive.
+  std::map<NodeId, SentCopy> sent_copies_;
   LogIndex last_index_in_old_files_ = 0;
   Sequence persisted_retention_floor_ = 0;
   MonotonicTime header_time_ = context_.get_time();  // When the retention timers were last saved.

@@ -10,12 +10,15 @@
 #include "core/playback.h"
 #include "log/commit_record.h"
 #include "log/link_delay.h"
+#include "runtime/congestion.h"
 
 namespace vmesh::log {
 namespace {
 
 constexpr std::size_t kMaxUncommittedBytes = 8 << 20;
 constexpr std::size_t kMaxBatchBytes = 1 << 20;
+// To a replica that may have to copy committed records first, and would then discard these.
+constexpr std::size_t kMaxTrialBytes = 16 << 10;
 // The holder stops this long before a replica can grant the lease again, to allow for clock drift.
 constexpr Duration kExpiryMargin = 10ms;
 // A suspended holder may still be heard by its replicas. It resumes if their answers return within
@@ -29,17 +32,17 @@ constexpr double kUsedSlackRatio = 2.0 / 3;
 // Two of three acknowledgements are then lost for about one commit in 400.
 constexpr double kMaxUnrepairedLossRatio = 0.03;
 constexpr int kMaxEpochChangeCount = 8;
-constexpr Duration kMaxUnbatchedProcessingDelay = 100ms;  // The default period of a CPU quota.
+constexpr Duration kMaxUnbatchedLoadDelay = 100ms;  // The default period of a CPU quota.
 constexpr Duration kMaxOverloadBatchDuration = 700ms;
 constexpr Duration kMaxLowLatencyBatchDuration = 300ms;
 
-// Most CPU time is spent per message, so nodes that lack it get fewer and larger ones.
+// CPUs and queues are spent per message, so nodes under load get fewer and larger ones.
 Duration get_overload_batch_duration(const Context& context, const pb::ChannelConfig& config) {
   const Duration max_duration =
       config.low_latency() ? kMaxLowLatencyBatchDuration : kMaxOverloadBatchDuration;
   if (context.is_saturated()) return max_duration;
   const Duration excess_delay =
-      get_quorum_processing_delay(context, config.membership()) - kMaxUnbatchedProcessingDelay;
+      get_quorum_load_delay(context, config.membership()) - kMaxUnbatchedLoadDelay;
   return std::clamp(4 * excess_delay, {}, max_duration);
 }
 
@@ -205,6 +208,10 @@ void Writer::handle_append_reply(const NodeId& source, const pb::Message& messag
   raise_policy_version(policy_version_, reply.policy_version());
   commit_tracker_.add_acknowledgement(source, reply, get_membership());
   if (get_synced_index(source) >= commit_index_) catch_up_source_ = source;
+  if (reply.round() == replica.round && std::exchange(replica.has_partial_retransmission, false)) {
+    replica.retry_time = context_.get_time();
+    retransmit(source, replica);
+  }
   advance_commit();
   schedule_timeout();
 }
@@ -285,13 +292,13 @@ void Writer::observe_promise(Epoch promised_epoch) {
 Duration Writer::get_renewal_age() const {
   const Duration age = context_.get_time() - renewal_time_;
   if (age < context_.get_settings().lease_duration / 4) return age;
-  return age - get_quorum_processing_delay(context_, get_membership());
+  return age - get_quorum_allowance(context_, get_membership());
 }
 
 void Writer::schedule_timeout() {
   if (has_ended()) return;
   MonotonicTime time = renewal_time_ + context_.get_settings().lease_duration / 4;
-  if (time <= context_.get_time()) time += get_quorum_processing_delay(context_, get_membership());
+  if (time <= context_.get_time()) time += get_quorum_load_delay(context_, get_membership());
   for (const auto& [node_id, replica] : replicas_) {
     if (replica.needs_retransmission) {
       time = std::min(time, replica.retry_time + get_retry_interval(context_, node_id));
@@ -348,12 +355,19 @@ void Writer::retransmit(const NodeId& node_id, Replica& replica) {
   // The replica copies committed records from catch_up_source_.
   replica.needs_retransmission = false;
   ++replica.round;
+  const LogIndex synced_index = get_synced_index(node_id);
+  const std::size_t max_bytes = synced_index >= commit_index_ ? kMaxBatchBytes : kMaxTrialBytes;
+  // One message at a time: its reply shows that no copy of it is still queued.
+  pb::Message message = create_append(replica);
+  std::size_t byte_count = 0;
   for (const pb::Record& record : uncommitted_) {
-    if (record.index() <= get_synced_index(node_id)) continue;
-    pb::Message message = create_append(replica);
+    if (record.index() <= synced_index) continue;
+    replica.has_partial_retransmission = byte_count >= max_bytes;
+    if (replica.has_partial_retransmission) break;
+    byte_count += get_record_size(record);
     *message.mutable_log()->mutable_append_request()->add_records() = record;
-    context_.send(node_id, std::move(message));
   }
+  if (byte_count > 0) context_.send(node_id, std::move(message));
 }
 
 Duration Writer::get_commit_lag() const {
@@ -367,6 +381,7 @@ pb::Heartbeat::Lease Writer::create_lease() const {
   lease.set_epoch(epoch_);
   lease.set_commit_index(commit_index_);
   lease.set_needs_single_frames(needs_single_frames_);
+  lease.set_awaits_network(awaits_input_ || !uncommitted_.empty());
   return lease;
 }
 
@@ -392,7 +407,8 @@ bool Writer::needs_reliable_replies() const {
                                const auto& [node_id, replica] = entry;
                                const LinkEstimate link = context_.get_link(node_id);
                                return context_.get_time() - replica.renewal_time -
-                                              link.processing_delay >=
+                                              link.processing_delay -
+                                              get_congestion_allowance(link) >=
                                           context_.get_settings().lease_duration / 4 ||
                                       replica.full || link.loss_ratio > kMaxUnrepairedLossRatio;
                              }) ||
@@ -422,8 +438,7 @@ void Writer::release(pb::Cause cause, const NodeId& successor, Duration move_pen
 
 Writer::Status Writer::get_status() const {
   if (final_status_) return *final_status_;
-  const bool renewed =
-      context_.get_time() < renewal_time_ + context_.get_settings().lease_duration - kExpiryMargin;
+  const bool renewed = get_renewal_age() < context_.get_settings().lease_duration - kExpiryMargin;
   return renewed || ignores_deposition() ? Status::kLeading : Status::kSuspended;
 }
 
@@ -444,9 +459,11 @@ Duration Writer::get_stall_duration() const {
   if (uncommitted_.empty()) return {};
   const Duration wait = context_.get_time() - progress_time_;
   if (wait <= context_.get_settings().lease_duration) return wait;
-  // A wait for protocol threads is no stall, and a reconnection would only lengthen it.
+  // A wait that load causes is no stall, and a reconnection would only lengthen it.
+  if (is_quorum_congested(context_, get_membership()))
+    return context_.get_settings().lease_duration;
   return std::max(context_.get_settings().lease_duration,
-                  wait - get_quorum_processing_delay(context_, get_membership()));
+                  wait - get_quorum_allowance(context_, get_membership()));
 }
 
 bool Writer::is_quorum_full() const {

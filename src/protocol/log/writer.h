@@ -60,6 +60,8 @@ class Writer final : public LeaseHolder {
   void observe_input(const pb::FrameState& input);
   // Sets Heartbeat.Lease.needs_single_frames.
   void set_needs_single_frames(bool value) { needs_single_frames_ = value; }
+  // `value` is true while the owner has processed all the input that it has.
+  void set_awaits_input(bool value) { awaits_input_ = value; }
 
   // Lets another candidate, `successor` first, acquire the lease at once.
   void release(pb::Cause cause, const NodeId& successor = {}, Duration move_penalty = {});
@@ -77,7 +79,7 @@ class Writer final : public LeaseHolder {
   // False while so much is uncommitted that the owner should wait.
   [[nodiscard]] bool has_capacity() const;
   // How long the oldest uncommitted record has waited since the last commit. Beyond a lease
-  // duration, this omits the processing delay.
+  // duration, this omits the delay that load explains.
   [[nodiscard]] Duration get_stall_duration() const;
   // How long ago the oldest uncommitted record was sent.
   [[nodiscard]] Duration get_commit_lag() const;
@@ -91,6 +93,7 @@ class Writer final : public LeaseHolder {
     MonotonicTime renewal_time;  // See LeaseHolder::get_renewal_time.
     std::uint64_t round = 1;
     bool needs_retransmission = false;
+    bool has_partial_retransmission = false;  // Its acceptance sends the next part.
     bool full = false;
     MonotonicTime retry_time = kDistantPast;  // Of the last probe or retransmission.
   };
@@ -134,6 +137,7 @@ class Writer final : public LeaseHolder {
   std::deque<MonotonicTime> append_times_;  // Of uncommitted_.
   std::size_t uncommitted_bytes_ = 0;
   bool needs_single_frames_ = false;
+  bool awaits_input_ = false;
   LogIndex commit_index_ = 0;  // Invariant: 0, or the index of a record of epoch_.
   pb::LogState committed_state_;
   MonotonicTime progress_time_;

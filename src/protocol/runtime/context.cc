@@ -29,6 +29,7 @@ LinkEstimate Context::get_link(const NodeId& peer) const {
           .round_trip_variation = {},
           .processing_delay = link.processing_delay,
           .congestion_delay = link.congestion_delay,
+          .peer_congestion_delay = link.congestion_delay,
           .waits = link.waits,
           .last_ack_time = now_};
 }

@@ -4,6 +4,7 @@
 #include <iterator>
 #include <utility>
 
+#include "runtime/congestion.h"
 #include "runtime/context.h"
 
 namespace vmesh {
@@ -102,8 +103,14 @@ Duration LivenessSessions::compute_interval(const Session& session) const {
     interval = std::min(interval, holder->get_heartbeat_interval());
   }
   // Heartbeats overtake waiting messages, so frequent ones would keep a node short of CPU time.
+  // In a congested network they would lengthen the queue. If only this node is congested, a long
+  // interval would also delay its replacement.
+  const LinkEstimate link = context_.get_link(session.replica);
+  const Duration congestion_delay =
+      std::max(get_holder_congestion(link),
+               std::min(link.congestion_delay, 2 * settings.heartbeat_interval));
   const Duration excess_delay =
-      context_.get_link(session.replica).processing_delay - settings.heartbeat_interval;
+      link.processing_delay + congestion_delay - settings.heartbeat_interval;
   return std::chrono::floor<std::chrono::milliseconds>(
       std::min(std::max(interval, kOverloadIntervalFactor * excess_delay),
                get_max_heartbeat_interval(settings)));
@@ -168,14 +175,17 @@ void LivenessSessions::send_heartbeat(Session& session, Duration interval) {
 void LivenessSessions::schedule_heartbeat(Session& session) {
   const Settings& settings = context_.get_settings();
   MonotonicTime time = session.next_time;
-  if (!session.releases.empty())
-    time = std::min(time, session.send_time + kUrgentHeartbeatInterval);
+  if (!session.releases.empty()) {
+    const Duration delay = context_.get_link(session.replica).get_load_delay() / 8;
+    time = std::min(time, session.send_time + kUrgentHeartbeatInterval + delay);
+  }
   // An unanswered heartbeat is repeated until the lease has expired at that replica. If a quorum is
   // silent, the holders shorten their intervals instead.
   const MonotonicTime confirmed_time = get_confirmed_time(session);
-  if (session.send_time < confirmed_time + get_lease_grace(settings)) {
-    const Duration delay =
-        std::min(context_.get_link(session.replica).processing_delay, settings.lease_duration / 3);
+  const LinkEstimate link = context_.get_link(session.replica);
+  if (session.send_time < confirmed_time + get_lease_grace(settings) +
+                              get_congestion_allowance(link, get_holder_congestion(link))) {
+    const Duration delay = std::min(link.get_load_delay(), settings.lease_duration / 3);
     time = std::min(
         time, std::max(session.send_time, confirmed_time) + settings.heartbeat_interval + delay);
   }
@@ -203,13 +213,15 @@ MonotonicTime answer_heartbeat(const Context& context, const NodeId& holder,
   const Settings& settings = context.get_settings();
   const Duration extension = get_lease_extension(settings, heartbeat);
   // A third of the lease covers two short intervals, a round trip and a lost reply.
-  const MonotonicTime min_fresh_time = now - settings.lease_duration / 3;
+  const LinkEstimate link = context.get_link(holder);
+  const MonotonicTime min_fresh_time = now - settings.lease_duration / 3 -
+                                       get_congestion_allowance(link, get_replica_congestion(link));
   const MonotonicTime echo_time =
       heartbeat.has_reply_time_ns() ? MonotonicTime(Duration(heartbeat.reply_time_ns())) : now;
   const Duration staleness =
       min_fresh_time -
       std::clamp(echo_time, min_fresh_time - settings.lease_duration, min_fresh_time);
-  const Duration processing_delay = context.get_link(holder).processing_delay;
+  const Duration processing_delay = link.processing_delay;
   const Duration granted_extension =
       extension - std::clamp(staleness - processing_delay, {}, extension);
   heartbeat.set_renewal_time_ns(heartbeat.renewal_time_ns() -

@@ -187,7 +187,7 @@ void Primary::update_single_frame_request() {
   const pb::ChannelConfig& config = get_channel();
   // Single frames are more messages, which would lengthen a wait for the protocol threads.
   const bool is_needed = context_.get_time() - late_segment_time_ < kSingleFrameDuration &&
-                         log::get_quorum_processing_delay(context_, config.membership()) <=
+                         log::get_quorum_load_delay(context_, config.membership()) <=
                              context_.get_settings().heartbeat_interval;
   if (!is_needed) late_segment_time_ = kDistantPast;
   writer_.set_needs_single_frames(is_needed);
@@ -247,6 +247,7 @@ void Primary::submit_jobs() {
   }
   encoder_.submit_batch();
   if (is_following()) commit_start_point();
+  writer_.set_awaits_input(encoder_.get_jobs().empty() && !has_failed());
 }
 
 bool Primary::process_next_record() {
@@ -452,8 +453,7 @@ void Primary::complete_job(codec::EncoderOutput output) {
   // A primary that is a whole segment behind, or whose messages wait for CPU time, has no slack to
   // keep. It saves messages, and waits for chunk_timer_.
   if (!job.ends_batch || get_backlog() >= kSegmentDuration ||
-      log::get_quorum_processing_delay(context_, get_channel().membership()) >
-          kMaxProcessingDelay) {
+      log::get_quorum_load_delay(context_, get_channel().membership()) > kMaxProcessingDelay) {
     return;
   }
   const Duration duration = std::chrono::microseconds(encoded_.segment_duration_us()) - chunk_start;

@@ -1,0 +1,64 @@
+#include "link/congestion_meter.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/congestion.h"
+
+namespace vmesh::link {
+namespace {
+
+constexpr Duration kUpdateInterval = 20ms;
+constexpr Duration kSampleLifetime = 1s;
+constexpr std::size_t kMinLinkCount = 2;
+// Processes that share a new queue notice it within this time of each other.
+constexpr Duration kOnsetSpread = 450ms;
+constexpr Duration kMaxReportWait = 2500ms;
+constexpr Duration kMinRoundTripPeriod = 10min;
+
+}  // namespace
+
+void CongestionMeter::record_queue_delay(LinkId link_id, Duration delay, MonotonicTime now) {
+  Sample& sample = samples_[link_id];
+  sample.peak.add_sample(std::min(delay, kMaxDelay), now);
+  sample.time = now;
+  if (!throttle_.try_acquire(now, kUpdateInterval)) return;
+  std::erase_if(samples_,
+                [&](const auto& entry) { return now - entry.second.time > kSampleLifetime; });
+  if (samples_.size() < kMinLinkCount) return;
+  delays_.clear();
+  for (const auto& entry : samples_) delays_.push_back(entry.second.peak.get_delay(now));
+  const auto tercile = delays_.begin() + (std::ssize(delays_) - 1) / 3;
+  std::ranges::nth_element(delays_, tercile);
+  if (*tercile > kHarmlessCongestionDelay && !peak_.exceeds(kHarmlessCongestionDelay, now)) {
+    onset_time_ = now;
+  }
+  peak_.add_sample(*tercile, now);
+}
+
+bool CongestionMeter::is_report_outdated(MonotonicTime report_time, MonotonicTime now) const {
+  return report_time < onset_time_ + kOnsetSpread && now < onset_time_ + kMaxReportWait;
+}
+
+Duration PathQueueMeter::measure_round_trip(Duration round_trip, MonotonicTime now) {
+  if (period_throttle_.try_acquire(now, kMinRoundTripPeriod)) {
+    previous_min_round_trip_ = std::exchange(min_round_trip_, Duration::max());
+  }
+  min_round_trip_ = std::min(min_round_trip_, round_trip);
+  const Duration delay = round_trip - std::min(min_round_trip_, previous_min_round_trip_);
+  // One direction has no more delay than both. Any excess is the drift between the clocks.
+  if (base_offset_ && static_cast<Timestamp>(offset_ - *base_offset_) > delay / 1ms) {
+    base_offset_ = offset_ - delay / 1ms;
+  }
+  return delay;
+}
+
+Duration PathQueueMeter::measure_arrival(Timestamp send_time, MonotonicTime arrival_time) {
+  offset_ = to_timestamp(arrival_time) - send_time;
+  const auto delay_ms = static_cast<std::int16_t>(offset_ - base_offset_.value_or(offset_));
+  if (delay_ms > 0) return std::chrono::milliseconds(delay_ms);
+  base_offset_ = offset_;
+  return {};
+}
+
+}  // namespace vmesh::link

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "link/decaying_peak.h"
+#include "link/packet.h"
+
+namespace vmesh::link {
+
+// Measures LinkEstimate::congestion_delay: the recent peak of the queueing delay that over two
+// thirds of a process's active links have, and at least two of them.
+class CongestionMeter {
+ public:
+  static constexpr Duration kHalfLife = 2s;
+  static constexpr Duration kMaxDelay = 3s;
+
+  void record_queue_delay(LinkId link_id, Duration delay, MonotonicTime now);
+  [[nodiscard]] Duration get_delay(MonotonicTime now) const { return peak_.get_delay(now); }
+
+  // True if this process has just become congested, and a peer that shares the congestion may not
+  // have measured it by `report_time`. Its next report waits in the same queues.
+  [[nodiscard]] bool is_report_outdated(MonotonicTime report_time, MonotonicTime now) const;
+
+ private:
+  static constexpr Duration kLinkHalfLife = 300ms;  // Bridges the pause between two batches.
+
+  struct Sample {
+    DecayingPeak peak{kLinkHalfLife};
+    MonotonicTime time;
+  };
+
+  std::unordered_map<LinkId, Sample> samples_;  // Of the active links.
+  std::vector<Duration> delays_;                // Scratch space.
+  Throttle throttle_;
+  DecayingPeak peak_{kHalfLife};
+  MonotonicTime onset_time_ = kDistantPast;  // When peak_ last rose above the harmless delay.
+};
+
+// Measures the queueing delay of one link, as the excess over the lowest delay of the last 10 to 20
+// minutes. An overload is shorter, and so does not become part of the path, as it does for the
+// RateController.
+class PathQueueMeter {
+ public:
+  // Returns the delay in both directions. Call it after measure_arrival for the same packet.
+  [[nodiscard]] Duration measure_round_trip(Duration round_trip, MonotonicTime now);
+  // Returns the delay from the peer, which shows a queue before any acknowledgement has passed it.
+  [[nodiscard]] Duration measure_arrival(Timestamp send_time, MonotonicTime arrival_time);
+  // The peer has another clock.
+  void reset_offset() { base_offset_.reset(); }
+
+ private:
+  Duration min_round_trip_ = Duration::max();
+  Duration previous_min_round_trip_ = Duration::max();
+  Throttle period_throttle_;
+  // Arrival time less send time: of the last packet, and of one that meets no queue.
+  Timestamp offset_ = 0;
+  std::optional<Timestamp> base_offset_;
+};
+
+}  // namespace vmesh::link
