@@ -246,6 +246,37 @@ TEST(ReadBarrierTest, RenditionsShareABarrier) {
   EXPECT_EQ(counts["c3-n2"], 2);  // That of the first request had started before the others.
 }
 
+TEST(ReadBarrierTest, BatchOfRoutinePollsSharesOneBarrier) {
+  TestNetwork network(4, 3);
+  network.save_segments();
+  for (const char* name : {"source", "720p", "360p"}) network.get_playlist("c3-n2", {}, name);
+  network.run_for(100ms);
+  std::map<NodeId, int> counts;
+  count_barriers(network, counts);
+  network.is_playing = true;
+  for (const char* name : {"720p", "source", "360p"}) {
+    network.start_request("c3-n2", ViewerRequest::Kind::kPlaylist, {}, name);
+  }
+  network.run_for(1s);
+  EXPECT_EQ(counts["c3-n2"], 1);
+}
+
+TEST(ReadBarrierTest, SpacesBarriersWhileTheUplinkIsCongested) {
+  TestNetwork network(4, 3);
+  network.save_segments();
+  network.get_node("c3-n2").context.set_link_source(
+      [](const NodeId&) { return LinkEstimate{.round_trip = 2ms, .congestion_delay = 600ms}; });
+  std::map<NodeId, int> counts;
+  count_barriers(network, counts);
+  RequestId request_id = 0;
+  for (int index = 0; index < 300; ++index) {
+    request_id = network.start_request("c3-n2", ViewerRequest::Kind::kPlaylist);
+    network.run_for(10ms);
+  }
+  EXPECT_LE(counts["c3-n2"], 12);
+  EXPECT_EQ(network.wait_for_response(request_id).status, 200);
+}
+
 TEST(ReadBarrierTest, StalledRenditionDelaysNeitherAnotherNorAJoin) {
   TestNetwork network(4, 3);
   network.save_segments();

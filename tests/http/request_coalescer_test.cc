@@ -24,6 +24,12 @@ class RequestCoalescerTest : public testing::Test {
     return response ? response->status : 0;
   }
 
+  void submit_poll(std::string_view target, WaiterId waiter) {
+    Resource resource = parse_resource(target);
+    resource.is_playing = true;
+    EXPECT_EQ(coalescer_.submit_request(resource, waiter, now_), nullptr);
+  }
+
   RequestId take_only_request() {
     const std::vector<ViewerRequest> requests = coalescer_.take_requests();
     EXPECT_EQ(requests.size(), 1);
@@ -60,6 +66,36 @@ class RequestCoalescerTest : public testing::Test {
   MonotonicTime now_;
   RequestCoalescer coalescer_{{}};
 };
+
+TEST_F(RequestCoalescerTest, IssuesThePollsOfPlayingViewersTogetherOncePerInterval) {
+  now_ += 25ms;
+  submit_poll(kPlaylist, 1);
+  const RequestId first_id = take_only_request();
+  submit_poll(kPlaylist, 2);
+  submit_poll("/live/b/360p/playlist.m3u8", 3);
+  submit_poll(kPlaylist, 4);
+  EXPECT_THAT(coalescer_.take_requests(), IsEmpty());
+  EXPECT_EQ(coalescer_.get_next_deadline(), now_ + 100ms);
+
+  coalescer_.expire_waiters(now_ += 100ms);
+  const std::vector<ViewerRequest> requests = coalescer_.take_requests();
+  ASSERT_EQ(requests.size(), 2);
+  submit_poll(kPlaylist, 5);
+  EXPECT_THAT(send_response(first_id, 200), ElementsAre(Pair(1, 200)));
+  EXPECT_THAT(send_response(requests[0].request_id, 200), ElementsAre(Pair(2, 200), Pair(4, 200)));
+  EXPECT_THAT(send_response(requests[1].request_id, 200), ElementsAre(Pair(3, 200)));
+  coalescer_.expire_waiters(now_ += 125ms);
+  EXPECT_THAT(send_response(take_only_request(), 200), ElementsAre(Pair(5, 200)));
+  EXPECT_EQ(coalescer_.get_next_deadline(), MonotonicTime::max());
+}
+
+TEST_F(RequestCoalescerTest, IssuesAViewersFirstPlaylistAtOnceWhilePollsWait) {
+  submit_poll(kPlaylist, 1);
+  take_only_request();
+  submit_poll(kPlaylist, 2);
+  submit_request(kPlaylist, 3);
+  EXPECT_THAT(send_response(take_only_request(), 200), ElementsAre(Pair(3, 200)));
+}
 
 TEST_F(RequestCoalescerTest, ReportsSharedSegmentRequestsWithNextCoreRequest) {
   for (WaiterId waiter = 0; waiter < 3; ++waiter) submit_request(kSegment, waiter);

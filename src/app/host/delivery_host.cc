@@ -193,20 +193,22 @@ void DeliveryHost::execute_effects(std::vector<Effect> effects) {
     steering_snapshot_ = std::move(snapshot);
     viewer_server_.set_steering_snapshot(steering_snapshot_);
   }
+  std::vector<ViewerResponse> responses;
   for (Effect& effect : effects) {
     std::visit(
-        Overloaded{
-            [this](SendMessage& send) { transport_.send(std::move(send)); },
-            [this](UpdatePeer& update) {
-              transport_.update_peer(select_delivery_port(std::move(update.node)));
-            },
-            [this](ViewerResponse& response) { viewer_server_.execute(std::move(response)); },
-            [this](Event& event) { process_.report_event(event); },
-            [&effect](auto&) {
-              throw Error("internal", "the delivery core emitted effect_index={}", effect.index());
-            }},
+        Overloaded{[this](SendMessage& send) { transport_.send(std::move(send)); },
+                   [this](UpdatePeer& update) {
+                     transport_.update_peer(select_delivery_port(std::move(update.node)));
+                   },
+                   [&](ViewerResponse& response) { responses.push_back(std::move(response)); },
+                   [this](Event& event) { process_.report_event(event); },
+                   [&effect](auto&) {
+                     throw Error("internal", "the delivery core emitted effect_index={}",
+                                 effect.index());
+                   }},
         effect);
   }
+  viewer_server_.execute(std::move(responses));
   log_mailbox_.post_batch(core_.take_requests());
   const std::uint64_t total = transport_.get_statistics().sent_bytes;
   const std::uint64_t size = total - std::exchange(charged_peer_bytes_, total);

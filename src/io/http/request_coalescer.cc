@@ -10,6 +10,8 @@ using Kind = ViewerRequest::Kind;
 constexpr Duration kMinExpiryInterval = 100ms;
 // How long the late waiters of a blocking reload collect before they get their own core request.
 constexpr Duration kReloadBatchInterval = 100ms;
+// Longer than the interval of the core's barriers for steady polling, so that polls wait only once.
+constexpr Duration kPollBatchInterval = 125ms;
 
 // The response to a join or a steering request is a decision for one viewer.
 bool is_shareable(Kind kind) { return kind != Kind::kJoin && kind != Kind::kSteering; }
@@ -35,6 +37,11 @@ bool is_immutable(Kind kind) { return kind == Kind::kSegment || kind == Kind::kI
 
 bool is_blocking_reload(const ViewerRequest& request) {
   return request.kind == Kind::kPlaylist && request.sequence;
+}
+
+// A playing viewer has seconds of media left, so it does not notice the wait for a batch.
+bool is_routine_poll(const Resource& resource) {
+  return resource.kind == Kind::kPlaylist && resource.is_playing && !resource.sequence;
 }
 
 // A viewer sends one of these for each segment.
@@ -63,25 +70,24 @@ ResponsePointer RequestCoalescer::submit_request(const Resource& resource, Waite
   if (ResponsePointer response = find_cached(resource, now)) return response;
   if (waiter_count_ >= options_.max_waiter_count) return overloaded_response_;
   const auto entry = pending_by_key_.find(format_key(resource));
-  if (entry == pending_by_key_.end() && pending_.size() >= options_.max_pending_count) {
-    return overloaded_response_;
-  }
-  PendingRequest& pending = entry != pending_by_key_.end()
-                                ? *entry->second
-                                : add_pending({.kind = resource.kind,
-                                               .channel = std::string(resource.channel),
-                                               .rendition = std::string(resource.rendition),
-                                               .sequence = resource.sequence,
-                                               .secure = resource.secure,
-                                               .query = std::string(resource.query),
-                                               .fragmented_mp4 = resource.fragmented_mp4,
-                                               .part_index = resource.part_index,
-                                               .omits_parts = resource.omits_parts,
-                                               .rewind = resource.rewind,
-                                               .is_relative = resource.is_relative,
-                                               .is_authorized = resource.is_authorized,
-                                               .is_playing = resource.is_playing},
-                                              now);
+  const bool is_shared =
+      entry != pending_by_key_.end() && !(entry->second->issued && is_routine_poll(resource));
+  if (!is_shared && pending_.size() >= options_.max_pending_count) return overloaded_response_;
+  PendingRequest& pending = is_shared ? *entry->second
+                                      : add_pending({.kind = resource.kind,
+                                                     .channel = std::string(resource.channel),
+                                                     .rendition = std::string(resource.rendition),
+                                                     .sequence = resource.sequence,
+                                                     .secure = resource.secure,
+                                                     .query = std::string(resource.query),
+                                                     .fragmented_mp4 = resource.fragmented_mp4,
+                                                     .part_index = resource.part_index,
+                                                     .omits_parts = resource.omits_parts,
+                                                     .rewind = resource.rewind,
+                                                     .is_relative = resource.is_relative,
+                                                     .is_authorized = resource.is_authorized,
+                                                     .is_playing = resource.is_playing},
+                                                    now);
   (pending.issued ? pending.late_waiters : pending.waiters).push_back(waiter);
   if (pending.issued) pending.late_arrival_times.push_back(now);
   if (pending.issued && is_blocking_reload(pending.request)) {
@@ -141,7 +147,16 @@ void RequestCoalescer::batch_late_reloads(MonotonicTime now) {
   }
 }
 
+// The intervals are the same on every thread, so that their batches share barriers.
+void RequestCoalescer::release_polls(MonotonicTime now) {
+  if (batched_poll_ids_.empty() || now < poll_time_) return;
+  poll_time_ = now - now.time_since_epoch() % kPollBatchInterval + kPollBatchInterval;
+  unissued_ids_.insert(unissued_ids_.end(), batched_poll_ids_.begin(), batched_poll_ids_.end());
+  batched_poll_ids_.clear();
+}
+
 void RequestCoalescer::expire_waiters(MonotonicTime now) {
+  release_polls(now);
   if (now >= batch_time_) batch_late_reloads(now);
   if (now < next_deadline_) return;
   next_deadline_ = MonotonicTime::max();
@@ -192,7 +207,7 @@ const std::string& RequestCoalescer::format_key(const Resource& resource) {
   if (resource.is_relative) key_.append(1, 'l');
   if (resource.is_authorized) key_.append(1, 'a');
   // A viewer's first playlist then waits behind no routine barrier.
-  if (resource.is_playing && !resource.sequence) key_.append(1, 'y');
+  if (is_routine_poll(resource)) key_.append(1, 'y');
   if (resource.rewind) key_.append(1, resource.rewind->is_delta ? 'd' : 'r');
   if (resource.rewind && resource.rewind->merge_number != 0) {
     key_.append(std::to_string(resource.rewind->merge_number));
@@ -237,7 +252,9 @@ RequestCoalescer::PendingRequest& RequestCoalescer::add_pending(ViewerRequest re
   }
   request.request_id = next_request_id_;
   next_request_id_ += options_.request_id_stride;
-  unissued_ids_.push_back(request.request_id);
+  const bool is_poll = is_routine_poll(get_resource(request));
+  (is_poll ? batched_poll_ids_ : unissued_ids_).push_back(request.request_id);
+  if (is_poll) release_polls(now);
   PendingRequest& pending = pending_[request.request_id];
   pending.request = std::move(request);
   pending.start_time = now;

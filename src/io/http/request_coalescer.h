@@ -33,8 +33,9 @@ struct CoalescerOptions {
 // shares the response only if the response cannot be stale; otherwise all late waiters share the
 // next core request. Joins and steering requests are never shared.
 //
-// Only a blocking reload has several core requests in flight. Its late waiters get the next one
-// within 100 ms, so that their read barrier completes while they wait for the segment.
+// The late waiters of a blocking reload get the next core request within 100 ms, so that their read
+// barrier completes while they wait for the segment. The polls of playing viewers are never late:
+// those of all resources are issued together, at most once in each 125 ms.
 //
 // A 503 may be a timeout. A late waiter gets it only once it has waited as long as the core
 // request.
@@ -65,10 +66,11 @@ class RequestCoalescer {
   void handle_tick(MonotonicTime now);
 
   // Answers the late waiters whose timeout has passed, and creates core requests for those of
-  // blocking reloads. Does nothing before get_next_deadline().
+  // blocking reloads and for polls. Does nothing before get_next_deadline().
   void expire_waiters(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_next_deadline() const {
-    return std::min(next_deadline_, batch_time_);
+    return std::min({next_deadline_, batch_time_,
+                     batched_poll_ids_.empty() ? MonotonicTime::max() : poll_time_});
   }
 
   [[nodiscard]] std::vector<Delivery> take_deliveries() { return std::exchange(deliveries_, {}); }
@@ -101,6 +103,7 @@ class RequestCoalescer {
   // Returns the segment requests for the rendition of `resource` that the core has not heard of.
   std::uint32_t& get_request_count(Resource resource);
   void batch_late_reloads(MonotonicTime now);
+  void release_polls(MonotonicTime now);
   PendingRequest& add_pending(ViewerRequest request, MonotonicTime now);
   [[nodiscard]] PendingRequest remove_pending(RequestId request_id);
   void deliver_response(const ResponsePointer& response, std::vector<WaiterId> waiters);
@@ -112,6 +115,8 @@ class RequestCoalescer {
   std::map<RequestId, PendingRequest> pending_;                      // Ids rise with start_time.
   std::unordered_map<std::string, PendingRequest*> pending_by_key_;  // The newest of each key.
   std::vector<RequestId> unissued_ids_;
+  std::vector<RequestId> batched_poll_ids_;  // They join unissued_ids_ from poll_time_ on.
+  MonotonicTime poll_time_ = kDistantPast;
   std::size_t waiter_count_ = 0;
   MonotonicTime next_deadline_ = MonotonicTime::max();
   MonotonicTime batch_time_ = MonotonicTime::max();  // Of the next batch_late_reloads.

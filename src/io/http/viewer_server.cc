@@ -84,9 +84,17 @@ ViewerServer::~ViewerServer() {
   for (const auto& worker : workers_) worker->stop_thread();
 }
 
-void ViewerServer::execute(ViewerResponse response) {
-  Worker& worker = *workers_[response.request_id % workers_.size()];
-  worker.post_response(std::move(response));
+void ViewerServer::execute(ViewerResponse response) { execute(std::vector{std::move(response)}); }
+
+void ViewerServer::execute(std::vector<ViewerResponse> responses) {
+  if (responses.empty()) return;
+  std::vector<std::vector<ViewerResponse>> batches(workers_.size());
+  for (ViewerResponse& response : responses) {
+    batches[response.request_id % workers_.size()].push_back(std::move(response));
+  }
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    workers_[index]->post_responses(std::move(batches[index]));
+  }
 }
 
 void ViewerServer::charge_peer_bytes(std::size_t size) {

@@ -94,6 +94,7 @@ class ViewerServer {
 
   // Ignores an unknown request_id.
   void execute(ViewerResponse response);
+  void execute(std::vector<ViewerResponse> responses);  // Wakes each thread once.
 
   // Records `size` bytes that the node has sent to peers, so that viewers leave capacity for them.
   void charge_peer_bytes(std::size_t size);

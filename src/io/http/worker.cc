@@ -8,6 +8,7 @@
 #include <array>
 #include <cerrno>
 #include <csignal>
+#include <iterator>
 #include <limits>
 #include <span>
 #include <system_error>
@@ -92,10 +93,11 @@ void Worker::stop_thread() {
   thread_.join();
 }
 
-void Worker::post_response(ViewerResponse response) {
+void Worker::post_responses(std::vector<ViewerResponse> responses) {
+  if (responses.empty()) return;
   std::unique_lock lock(mutex_);
-  responses_.push_back(std::move(response));
-  const bool is_first = responses_.size() == 1;
+  const bool is_first = responses_.empty();
+  std::ranges::move(responses, std::back_inserter(responses_));
   if (is_first) post_time_ = MonotonicClock::now();
   lock.unlock();
   if (is_first) wake_thread();

@@ -49,7 +49,7 @@ class Worker {
   // Joins the thread. Only the owner may call it.
   void stop_thread();
 
-  void post_response(ViewerResponse response);
+  void post_responses(std::vector<ViewerResponse> responses);
   void set_steering_snapshot(delivery::SteeringSnapshotPointer snapshot);
   void set_frozen(bool frozen);
   [[nodiscard]] const WorkerCounters& get_counters() const { return context_.counters; }

@@ -14,6 +14,9 @@ constexpr Duration kMaxPacingInterval = 400ms;
 // Polling viewers get the pacing interval for about a second, and then this rate.
 constexpr double kViewerBarrierBurstCount = 50;
 constexpr double kViewerBarriersPerSecond = 10;
+// Routine polls arrive in batches, from several threads.
+constexpr Duration kGatherDelay = 2ms;
+constexpr Duration kGatherSlack = 1ms;
 // A barrier is overdue after twice the mean duration, within these bounds.
 constexpr Duration kMinOverdueDelay = 100ms;
 constexpr Duration kMaxOverdueDelay = 400ms;
@@ -45,7 +48,8 @@ ReadBarrier::Ticket ReadBarrier::issue_ticket(LogNumber number, Requester reques
     timer_.request_update();
   }
   has_peer_ticket_ |= is_peer;
-  is_routine_ &= is_routine;
+  if (std::exchange(is_routine_, is_routine_ && is_routine) && !is_routine) timer_.request_update();
+  first_ticket_time_ = std::min(first_ticket_time_, context_.get_time());
   rendition.pursuit_time = context_.get_time();
   return rendition.pursued_number = rendition.issued_number = started_number_ + 1;
 }
@@ -202,7 +206,11 @@ bool ReadBarrier::is_start_due(LogMask urgent_mask, LogMask early_mask) {
   time = std::max(time, viewer_barriers_.get_refill_time());
   // Without an early ticket, an abandoned one is left.
   if (urgent_mask == 0 && early_start_time_ == MonotonicTime::max()) return false;
-  if (urgent_mask == 0 && early_start_time_ > time) {
+  if (urgent_mask != 0 && is_routine_ && first_ticket_time_ != MonotonicTime::max()) {
+    if (!timer_.is_due(std::max(time, first_ticket_time_ + kGatherDelay), kGatherSlack)) {
+      return false;
+    }
+  } else if (urgent_mask == 0 && early_start_time_ > time) {
     if (!timer_.is_due(early_start_time_, kEarlyStartSlack)) return false;
   } else if (!timer_.is_due(time)) {
     return false;
@@ -230,7 +238,7 @@ void ReadBarrier::start_barrier(LogMask mask, LogMask waiting_mask, bool is_over
       .overdue_time = (is_early ? std::max(start_time_, early_reply_time_) : start_time_) + delay,
       .retention_floors = std::vector<Sequence>(renditions_.size())});
   has_peer_ticket_ = false;
-  early_start_time_ = MonotonicTime::max();
+  first_ticket_time_ = early_start_time_ = MonotonicTime::max();
 
   pb::BarrierRequest request;
   request.set_token(barrier.token);

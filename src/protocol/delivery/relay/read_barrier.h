@@ -110,9 +110,10 @@ class ReadBarrier {
   Ticket started_number_ = 0;
   LogMask changed_mask_ = 0;
   TokenBucket viewer_barriers_;
-  bool has_peer_ticket_ = false;                           // Since the last start.
-  bool is_routine_ = true;                                 // Of every pursued ticket since then.
-  MonotonicTime early_start_time_ = MonotonicTime::max();  // Of the early tickets since then.
+  bool has_peer_ticket_ = false;                            // Since the last start.
+  bool is_routine_ = true;                                  // Of every pursued ticket since then.
+  MonotonicTime first_ticket_time_ = MonotonicTime::max();  // Likewise.
+  MonotonicTime early_start_time_ = MonotonicTime::max();   // Of the early tickets since then.
   MonotonicTime early_reply_time_ = kDistantPast;  // Until which a source may defer its own.
   MonotonicTime start_time_ = kDistantPast;
   MonotonicTime repeat_time_ = kDistantPast;
