@@ -40,6 +40,8 @@ METRIC_NAMES = (
     "vmesh_replicas",
     "vmesh_cpu_overloaded",
     "vmesh_paused_renditions",
+    "vmesh_congestion_delay_seconds",
+    "vmesh_peer_packet_causes_total",
     "vmesh_overload_level",
     "vmesh_overload_shed_total",
 )
@@ -133,7 +135,11 @@ class MetricMeter:
                         if name.endswith("_total"):
                             totals[series] -= self._counters.get((node["pid"], series), 0)
                             self._counters[node["pid"], series] = float(value)
-        return {series: round(value) for series, value in totals.items() if value}
+        return {
+            series: round(value, 3 if "_seconds" in series else None)
+            for series, value in totals.items()
+            if value
+        }
 
 
 class UsageSampler:
