@@ -1,5 +1,6 @@
 #include "control/admin_operation.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "control/admin_json.h"
@@ -12,8 +13,10 @@ namespace vmesh::control {
 
 void AdminOperation::query_replicas(ControllerContext& context, ChannelId channel_id,
                                     const pb::Membership& membership) {
-  constexpr Duration kQueryInterval = 250ms;
-  if (!query_throttle.try_acquire(context.get_time(), kQueryInterval)) return;
+  // Most waits are short, and a long one should cause few reports.
+  const Duration interval =
+      std::clamp<Duration>((context.get_time() - start_time) / 8, 25ms, 500ms);
+  if (!query_throttle.try_acquire(context.get_time(), interval)) return;
   pb::ControlMessage query;
   query.set_replica_query(channel_id);
   for (const NodeId& node_id : membership.replicas()) context.send(node_id, query);

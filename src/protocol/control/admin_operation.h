@@ -27,7 +27,7 @@ struct AdminReply {
 };
 
 struct AdminOperation {
-  // Asks the replicas for their reports of `channel_id`, at most every 250 ms.
+  // Asks the replicas for their reports of `channel_id`, at growing intervals.
   void query_replicas(ControllerContext& context, ChannelId channel_id,
                       const pb::Membership& membership);
   // Asks the members that are not in `replies` for their statuses. Another `channel_id` starts

@@ -9,12 +9,14 @@ namespace vmesh::control {
 namespace {
 
 constexpr Duration kQueryTimeout = 2s;
+// Above every `channel end`, also one that the logs have applied and a restored store has lost.
+constexpr std::uint32_t kFinalEndCount = 3U << 30U;
 
 pb::ChannelRecord retire_generation(const pb::ChannelRecord& stored) {
   pb::ChannelRecord record = create_next_generation(stored);
   pb::ArchivedGeneration& archive = *record.mutable_config()->mutable_archives()->rbegin();
   *archive.mutable_voters() = stored.config().membership();
-  archive.set_end_count(stored.config().end_count() + 1);
+  archive.set_end_count(kFinalEndCount);
   return record;
 }
 
