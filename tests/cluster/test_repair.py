@@ -1,6 +1,7 @@
 """Permanent losses, grey failures, and the loss of the control plane."""
 
 import contextlib
+import json
 import shutil
 
 from support.ingest import IngestConnection, create_hello
@@ -93,3 +94,22 @@ def test_recover_needs_a_lost_quorum_and_keeps_the_survivors_segments(cluster, s
     with IngestConnection(survivor) as connection:
         connection.send_bytes(create_hello(stream.channel, broadcaster.session_id, 1000))
         assert connection.receive_error()["code"] == "session_closed"
+
+
+def test_etcd_member_returns_to_its_zone_after_the_zone_was_lost(unstarted_cluster):
+    options = ("--zones", "1,1,2,2,3,3", "--controller-option", "etcd_member_timeout=10s")
+    cluster = unstarted_cluster.start(*options)
+    cluster.create_channel("final")
+
+    def list_member_zones():
+        response = cluster.fetch_admin(cluster.get_process("c1-controller"), "/v1/cluster")
+        members = json.loads(response.body)["etcd"] if response.status == 200 else []
+        cabinets = [int(member["cabinet"][1:]) for member in members if member["up"]]
+        return sorted((cabinet + 1) // 2 for cabinet in cabinets)
+
+    wait_until(lambda: list_member_zones() == [1, 2, 3], "a member in each zone")
+    with contextlib.ExitStack() as stack:
+        for node_id in ("c5-n1", "c6-n1"):
+            stack.enter_context(cluster.inject_fault("pause", cluster.get_cabinet(node_id)))
+        wait_until(lambda: list_member_zones() in ([1, 1, 2], [1, 2, 2]), "a replacement", 180)
+    wait_until(lambda: list_member_zones() == [1, 2, 3], "a member in the zone that returned", 180)

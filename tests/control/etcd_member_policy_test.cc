@@ -20,12 +20,13 @@ class EtcdMemberPolicyTest : public testing::Test {
   }
   std::optional<EtcdAction> wait_for_action(EtcdMemberPolicy& policy, int poll_count = 200) {
     for (int poll = 0; poll < poll_count; ++poll) {
-      if (auto action = policy.choose_action(members, now += 1s)) return action;
+      if (auto action = policy.choose_action(members, now += 1s, zones)) return action;
     }
     return std::nullopt;
   }
 
   MonotonicTime now;
+  EtcdZones zones;
   std::vector<EtcdMember> members = {{.id = 1, .name = "c1-etcd", .is_healthy = true},
                                      {.id = 2, .name = "c2-etcd", .is_healthy = true},
                                      {.id = 3, .name = "c3-etcd"}};
@@ -41,6 +42,33 @@ TEST_F(EtcdMemberPolicyTest, RemovesAddsAndPromotesAfterTimeout) {
   expect_action(spare, 1s, {Kind::kPromote, 4});
   members.back().is_learner = false;
   EXPECT_FALSE(wait_for_action(spare));
+}
+
+TEST_F(EtcdMemberPolicyTest, LetsAZoneWithoutAMemberGoFirst) {
+  zones = {{{"c1", "z1"}, {"c4", "z1"}, {"c3", "z3"}, {"c6", "z3"}}, {"c1", "c2", "c4", "c6"}};
+  EtcdMemberPolicy neighbor({.cabinet = "c6"});
+  expect_action(neighbor, 45s, {Kind::kRemove, 3});
+  expect_action(spare, 135s, {Kind::kRemove, 3});
+  zones.live_cabinets.erase("c6");
+  EtcdMemberPolicy only_host({.cabinet = "c4"});
+  expect_action(only_host, 45s, {Kind::kRemove, 3});
+}
+
+TEST_F(EtcdMemberPolicyTest, ReturnedZoneTakesOverAReplacementAndTriesOnlyOnce) {
+  zones = {{{"c1", "z1"}, {"c4", "z1"}, {"c5", "z1"}}, {"c1", "c2", "c3", "c4", "c5"}};
+  const EtcdMember replacement{.id = 4, .name = "c4-etcd-replacement", .is_healthy = true};
+  members.back() = replacement;
+  EtcdMemberPolicy crowded({.cabinet = "c5"});
+  EXPECT_FALSE(wait_for_action(crowded));
+  EtcdMemberPolicy returned({.cabinet = "c3"});
+  members[1].is_healthy = false;
+  EXPECT_FALSE(wait_for_action(returned, 40));
+  members[1].is_healthy = true;
+  expect_action(returned, 45s, {Kind::kRemove, 4});
+  members.pop_back();
+  expect_action(returned, 1s, {Kind::kAddSelf});
+  members.push_back(replacement);  // Its learner has failed.
+  EXPECT_FALSE(wait_for_action(returned));
 }
 
 TEST_F(EtcdMemberPolicyTest, PutsNoSecondMemberInOneCabinet) {

@@ -52,8 +52,10 @@ ControllerServer::ControllerServer(ControllerConfig config)
                      .revocations = &process_.get_revocations().get_list()}),
       etcd_(process_.get_io_context(), config_.process.bind_host, config_.etcd.endpoints,
             etcd_credentials_),
-      etcd_members_(config_, etcd_, generate_seed(),
-                    [this](const Event& event) { process_.report_event(event); }) {
+      etcd_members_(
+          config_, etcd_, generate_seed(),
+          [this](const Event& event) { process_.report_event(event); },
+          [this] { return core_.list_zones(); }) {
   node::save_authorities(config_.process,
                          [this](const Event& event) { process_.report_event(event); });
   add_routes();

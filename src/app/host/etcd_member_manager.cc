@@ -65,10 +65,12 @@ std::vector<std::string> parse_alarms(const Json& status) {
 
 EtcdMemberManager::EtcdMemberManager(const ControllerConfig& config, EtcdClient& client,
                                      std::uint64_t seed,
-                                     std::function<void(const Event&)> report_event)
+                                     std::function<void(const Event&)> report_event,
+                                     std::function<EtcdZones()> list_zones)
     : config_(config),
       client_(client),
       report_event_(std::move(report_event)),
+      list_zones_(std::move(list_zones)),
       policy_({config.process.self.cabinet(), config.etcd.member_count,
                add_jitter(config.etcd.member_timeout, seed)}) {
   run_guarded([&] { load_endpoints(); });
@@ -163,7 +165,7 @@ void EtcdMemberManager::finish_poll(const net::HttpAddress& endpoint) {
     if (local_member_) local_member_->handle_members(members_);
   });
   if (!can_declare_failures_) return;
-  if (const auto action = policy_.choose_action(members_, MonotonicClock::now())) {
+  if (const auto action = policy_.choose_action(members_, MonotonicClock::now(), list_zones_())) {
     execute_action(*action, endpoint);
   }
 }

@@ -21,7 +21,8 @@ class EtcdMemberManager {
  public:
   // `config` and `client` must outlive this object, and no callback of `client` may run after it.
   EtcdMemberManager(const ControllerConfig& config, EtcdClient& client, std::uint64_t seed,
-                    std::function<void(const Event&)> report_event);
+                    std::function<void(const Event&)> report_event,
+                    std::function<EtcdZones()> list_zones);
 
   // `controller_count` is 0 while reads of etcd fail.
   void handle_tick(bool can_declare_failures, std::size_t controller_count);
@@ -50,6 +51,7 @@ class EtcdMemberManager {
   const ControllerConfig& config_;
   EtcdClient& client_;
   std::function<void(const Event&)> report_event_;
+  std::function<EtcdZones()> list_zones_;
   EtcdMemberPolicy policy_;
   std::optional<LocalEtcdMember> local_member_;
   std::vector<EtcdMember> members_;

@@ -12,6 +12,7 @@
 #include "control/upgrade.h"
 #include "core/channel.h"
 #include "core/overloaded.h"
+#include "core/topology.h"
 
 namespace vmesh::control {
 namespace {
@@ -226,6 +227,20 @@ std::map<std::string, pb::InputStatus> ControllerCore::list_inputs() const {
       inputs[name] = *std::move(input);
   }
   return inputs;
+}
+
+EtcdZones ControllerCore::list_zones() const {
+  const ClusterState& state = services_->get_state();
+  EtcdZones zones;
+  for (const auto& [cabinet, node_ids] : state.get_index().get_cabinets()) {
+    zones.zones_by_cabinet[cabinet] =
+        get_zone(state.get_mirror().find_node(*node_ids.begin())->record.info());
+  }
+  for (const auto& [id, entry] : state.get_mirror().get_controllers()) {
+    if (state.get_monitor().is_controller_up(id))
+      zones.live_cabinets.insert(entry.record.cabinet());
+  }
+  return zones;
 }
 
 TombstoneCache& ControllerCore::get_tombstones() { return context_->get_tombstones(); }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "control/channel_activity.h"
+#include "control/etcd_member_policy.h"
 #include "control/store.h"
 #include "control/tombstone_cache.h"
 #include "core/time.h"
@@ -114,6 +115,7 @@ class ControllerCore {
   [[nodiscard]] HealthCounts count_health() const;
   // Of the channels that this controller owns, by name.
   [[nodiscard]] std::map<std::string, ChannelActivity> list_activities() const;
+  [[nodiscard]] EtcdZones list_zones() const;
   // Only those with an input, at a cost that the others do not raise.
   [[nodiscard]] std::map<std::string, pb::InputStatus> list_inputs() const;
   // The host adds the saved tombstones before the first input, and saves each change.
