@@ -200,15 +200,14 @@ void run_show(const ChannelOptions& options) {
 // Adds what the controllers' reports say to each channel of GET /v1/channels.
 Json list_channels(const ChannelOptions& options) {
   const client::AdminClient admin = options.create_client();
-  std::string filter = "&prefix=" + options.prefix;
-  if (!options.state.empty()) filter += "&state=" + options.state;
-  Json list = options.limit ? admin.get_channel_page(fmt::format(
-                                  "limit={}&cursor={}{}", *options.limit, options.cursor, filter))
-                            : admin.list_channels(filter);
+  std::string query = "prefix=" + options.prefix;
+  if (!options.state.empty()) query += "&state=" + options.state;
+  if (options.limit) query += fmt::format("&limit={}&cursor={}", *options.limit, options.cursor);
+  Json list = options.limit ? admin.get_channel_page(query) : admin.list_channels('&' + query);
   if (admin.is_backend()) return list;
   dashboard::Model model;
   model.set_channels(list);
-  for (const Json& body : admin.list_primaries(admin.get_overview()))
+  for (const Json& body : admin.list_primaries(admin.get_overview(), query))
     model.add_primaries(body, {}, 0);
   const Json states = model.create_snapshot({}).at("channels");  // Also in order of name.
   for (std::size_t index = 0; index < states.size(); ++index) {

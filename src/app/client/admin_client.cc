@@ -370,7 +370,8 @@ net::ClientRequest AdminClient::restrict_servers(net::ClientRequest request,
   return request;
 }
 
-std::vector<Json> AdminClient::list_primaries(const Json& overview) const {
+std::vector<Json> AdminClient::list_primaries(const Json& overview,
+                                              const std::string& query) const {
   std::vector<net::HttpAddress> addresses;
   for (const Json& controller : overview.at("controllers")) {
     if (controller.at("up") == true)
@@ -378,7 +379,7 @@ std::vector<Json> AdminClient::list_primaries(const Json& overview) const {
   }
   std::vector<Json> bodies;
   std::ignore = net::send_hedged_request(
-      addresses, restrict_servers({.target = "/v1/primaries", .timeout = 800ms}), 0s,
+      addresses, restrict_servers({.target = "/v1/primaries?" + query, .timeout = 800ms}), 0s,
       [&](const net::ClientResponse& response) {
         if (is_ok(response)) bodies.push_back(parse_response(response));
         return false;  // Waits for the others too.

@@ -93,7 +93,8 @@ class AdminClient {
   [[nodiscard]] Json get_overview() const;
   // Returns the body of GET /v1/primaries from each controller of `overview` that answers in 800
   // ms.
-  [[nodiscard]] std::vector<Json> list_primaries(const Json& overview) const;
+  [[nodiscard]] std::vector<Json> list_primaries(const Json& overview,
+                                                 const std::string& query = {}) const;
   // Needs no controller in a local cluster.
   [[nodiscard]] std::vector<cluster::Process> list_processes() const;
   // Returns the nodes in a random order that cycles through the cabinets.

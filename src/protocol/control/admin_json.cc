@@ -139,11 +139,13 @@ std::string format_cluster(const ClusterState& state) {
                     {"store_revision", state.get_mirror().get_revision()}});
 }
 
-std::string format_primaries(const ClusterState& state, MonotonicTime now) {
+std::string format_primaries(const ClusterState& state, const PageRequest& request,
+                             MonotonicTime now) {
   Json primaries = Json::array();
   Json channels = Json::array();
-  for (const auto& [name, entry] : state.get_mirror().get_channels()) {
-    const pb::ChannelConfig& config = entry.record.config();
+  for (const pb::ChannelRecord* record : select_page(state, request).records) {
+    const pb::ChannelConfig& config = record->config();
+    const std::string& name = config.name();
     const ChannelActivity activity = get_channel_activity(config, state.get_reports());
     if (!activity.replica_ids.empty()) {
       channels.push_back(

@@ -18,6 +18,7 @@ namespace vmesh::control {
 [[nodiscard]] std::string format_cluster(const ClusterState& state);
 // Lists the primaries and channels whose reports reach this controller: those of its cabinets and
 // its shards.
-[[nodiscard]] std::string format_primaries(const ClusterState& state, MonotonicTime now);
+[[nodiscard]] std::string format_primaries(const ClusterState& state, const PageRequest& request,
+                                           MonotonicTime now);
 
 }  // namespace vmesh::control

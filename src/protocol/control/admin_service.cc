@@ -48,7 +48,8 @@ void AdminService::handle_request(ControlRequest request) {
     } else if (kind == Kind::kGetChannel || kind == Kind::kDeleteChannel ||
                kind == Kind::kRecoverChannel || kind == Kind::kEndBroadcast) {
       check_name("channel", operation.request.channel);
-    } else if (kind == Kind::kListChannels || kind == Kind::kGetBackup) {
+    } else if (kind == Kind::kListChannels || kind == Kind::kListPrimaries ||
+               kind == Kind::kGetBackup) {
       operation.page = parse_page_request(operation.request.query);
     } else if (kind == Kind::kRevokeViewers) {
       check_name("channel", operation.request.channel);
@@ -262,7 +263,7 @@ std::optional<AdminReply> AdminService::advance_operation(AdminOperation& operat
     return AdminReply{200, format_cluster(state_)};
   }
   if (request.kind == Kind::kListPrimaries) {
-    return AdminReply{200, format_primaries(state_, context_.get_time())};
+    return AdminReply{200, format_primaries(state_, operation.page, context_.get_time())};
   }
   if (mirror.is_fenced()) {
     return create_error_reply(
