@@ -98,6 +98,7 @@ Json fetch_pages(std::string_view path, const std::function<Json(const std::stri
     const Json next_cursor = page.value("next_cursor", Json());
     cursor = next_cursor.is_null() ? "" : next_cursor.get<std::string>();
     if (!cursor.empty()) continue;
+    page.erase("next_cursor");
     if (has_channels || !channels.empty()) page["channels"] = std::move(channels);
     if (!revocations.empty()) page[revocations_path] = std::move(revocations);
     return page;
