@@ -60,6 +60,6 @@ Medians of 9 in ms, for each round, on 3 cores of a host with a load of 70 to 12
 | `channel update`; `channel show` | 129, 131; 45, 43 | 146, 125, 116; 52, 44, 40 |
 | `channel list --limit 100` | 166, 166 | 463, 439, 406 |
 
-The last row was the only one to grow with the channels: the command fetched every channel's reports. `/v1/primaries` now takes the page's parameters. @@
-A wrong guess: the ladder's time was the 250 ms between queries. The right column has them at 25 ms and up, and gained nothing.
+The last row was the only one to grow with the channels: the command fetched every channel's reports. `/v1/primaries` now takes the page's parameters. It then took 184, 175 and 181 ms.
+A wrong guess: the ladder's time was the 250 ms between queries. The right column has them at 25 ms and up, and gained nothing. The benchmark changes a channel just after its creation, when the replicas still assume a live lease; that may be the wait.
 A command makes two to four TLS connections in turn, and a controller batches its wakeups by 8 ms, which probably explains its 100 ms over the API.

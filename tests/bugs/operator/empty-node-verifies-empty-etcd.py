@@ -31,7 +31,8 @@ def check_promise(program, root_directory, is_control):
         )
 
     def is_list_empty():
-        return cluster.call_admin_api(controller, "GET", "/v1/channels") == (200, {"channels": []})
+        status, body = cluster.call_admin_api(controller, "GET", "/v1/channels")
+        return status == 200 and body["channels"] == []
 
     def is_channel_unknown():
         return fetch_path(node, "final/index.m3u8")[0] == 404
