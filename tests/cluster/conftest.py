@@ -71,9 +71,15 @@ def unstarted_cluster(vmesh, tmp_path):
 
 
 @pytest.fixture
-def cluster(unstarted_cluster):
+def local_joins():
+    """Gives `cluster` a region per cabinet, so that a join leads to its entry node."""
+
+
+@pytest.fixture
+def cluster(unstarted_cluster, request):
     """Six cabinets of one node. Every process must be running at the end of the test."""
-    yield unstarted_cluster.start()
+    has_regions = "local_joins" in request.fixturenames
+    yield unstarted_cluster.start(*(["--regions", "1,2,3,4,5,6"] if has_regions else []))
     states = unstarted_cluster.get_process_states()
     unstarted_cluster.vmesh.check_sanitizer_reports()  # pytest shows only the first failure.
     for name, state in states.items():

@@ -78,6 +78,7 @@ def check_parts_through_failover(browser, cluster, primary):
     assert any(re.search(r"/144p/\d+\.\d+\.m4s", url) for url in list_requested_urls(browser))
 
 
+@pytest.mark.usefixtures("local_joins")
 def test_page_shows_parts_in_order_through_a_failover(browser, cluster, nodes):
     _, entry, primary = nodes
     open_player(browser, entry, "final?relative=1")
@@ -96,6 +97,7 @@ def test_page_shows_parts_in_order_through_a_failover(browser, cluster, nodes):
 
 
 @pytest.mark.parametrize("name", ["hls.js", "shaka", "video.js"])
+@pytest.mark.usefixtures("local_joins")
 def test_stock_player_shows_parts_in_order_through_a_failover(browser, cluster, nodes, name):
     _, entry, primary = nodes
     url = get_live_url(entry, "final/144p/playlist.m3u8")

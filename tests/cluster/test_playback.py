@@ -62,6 +62,7 @@ def check_continuous_playback(browser):
 
 
 @pytest.mark.parametrize("lost_role", ["primary", "delivery"])
+@pytest.mark.usefixtures("local_joins")
 def test_player_continues_without_stall_through_silent_cabinet_loss(
     browser, cluster, clip, lost_role
 ):
@@ -97,6 +98,7 @@ def test_player_continues_without_stall_through_silent_cabinet_loss(
             check_content(clip, [first._replace(body=b"".join(bodies))], publisher.sent_count)
 
 
+@pytest.mark.usefixtures("local_joins")
 def test_player_over_https_leaves_a_drained_node(browser, cluster, clip, tmp_path):
     channel, entry = create_video_channel(cluster), cluster.nodes[0]
     options = ["--key", channel.stream_key, "--input", tmp_path / "clip.mp4", "--loop"]

@@ -4,6 +4,8 @@ import re
 import time
 from urllib.parse import urlsplit
 
+import pytest
+
 from support.player import RECORD_OFFSETS, evaluate_video, list_requested_urls, open_player
 from support.video import (
     BIT_COUNT,
@@ -59,6 +61,7 @@ def test_page_opened_after_the_publisher_has_left_is_off_air_until_it_returns(
     publisher.join()
 
 
+@pytest.mark.usefixtures("local_joins")
 def test_page_rewinds_at_the_node_that_it_plays_from(browser, cluster, clip_path, start_ffmpeg):
     generate_clip(clip_path, 100, size="256x144", fps=FPS, gop=GOP_FRAME_COUNT)
     channel = create_video_channel(cluster)

@@ -30,10 +30,10 @@ SHAKA_CONFIG = {
 @pytest.mark.parametrize("name, config", [
     ("hls.js", None), ("shaka", None), ("shaka", SHAKA_CONFIG), ("video.js", None),
 ])
+@pytest.mark.usefixtures("local_joins")
 def test_stock_player_leaves_a_silent_node(browser, cluster, clip_path, start_ffmpeg, name, config):
     generate_clip(clip_path, 100, size="256x144", fps=FPS, gop=GOP_FRAME_COUNT)
     channel = create_video_channel(cluster)
-    # A join prefers the nodes of its own cabinet.
     ingest, entry = cluster.nodes[:2]
     start_ffmpeg("rtmp", ingest, channel)
     fetch_playlist(entry, "final/144p", 3)
