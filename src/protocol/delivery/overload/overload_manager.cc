@@ -247,7 +247,7 @@ void OverloadManager::record_source_withdrawal(const NodeId& source, ChannelId c
 }
 
 double OverloadManager::get_spare_utilization() const {
-  return std::max(1 - std::max(predict_utilization(), get_queue_pressure()), 0.0);
+  return std::max(1 - predict_utilization(), 0.0);
 }
 
 OverloadManager::Status OverloadManager::get_status() const {

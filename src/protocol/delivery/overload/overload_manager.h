@@ -91,6 +91,7 @@ class OverloadManager {
   // True if a rendition has been withdrawn since the last call.
   [[nodiscard]] bool take_withdrawal() { return std::exchange(has_withdrawn_, false); }
 
+  // Without queue pressure, which a move of viewers to further nodes would only raise.
   [[nodiscard]] double get_spare_utilization() const;
   [[nodiscard]] bool is_delivery_dominant() const { return triggers_.is_delivery_dominant(); }
   [[nodiscard]] Status get_status() const;
