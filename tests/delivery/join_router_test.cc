@@ -26,8 +26,13 @@ NodeId get_backup(const TimedResponse& response) {
   return get_host(response, response.body->rfind("http://"));
 }
 
-class JoinRouterTest : public testing::Test {
+class JoinFixture : public testing::Test {
  protected:
+  explicit JoinFixture(bool has_region_per_cabinet)
+      : network(4, 3, 1, [=](pb::NodeInfo& node) {
+          if (has_region_per_cabinet) node.set_region(node.cabinet());
+        }) {}
+
   void set_utilization(double utilization, const std::string& prefix = "") {
     for (const NodeId& node_id : network.get_node_ids()) {
       if (!node_id.starts_with(prefix)) continue;
@@ -35,11 +40,23 @@ class JoinRouterTest : public testing::Test {
     }
   }
 
-  // With a region per cabinet, the first member for a join at kEdge is c3-n0.
-  TestNetwork network{4, 3, 1, [](pb::NodeInfo& node) { node.set_region(node.cabinet()); }};
+  TestNetwork network;
 };
 
-TEST_F(JoinRouterTest, PacksColdChannelOnRelayWithBackupInOtherCabinet) {
+// The first member for a join at kEdge is c3-n0.
+class CabinetRegionJoinTest : public JoinFixture {
+ protected:
+  CabinetRegionJoinTest() : JoinFixture(/*has_region_per_cabinet=*/true) {}
+};
+
+class JoinRouterTest : public testing::WithParamInterface<bool>, public JoinFixture {
+ protected:
+  JoinRouterTest() : JoinFixture(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(RegionPerCabinet, JoinRouterTest, testing::Bool());
+
+TEST_F(CabinetRegionJoinTest, PacksColdChannelOnRelayWithBackupInOtherCabinet) {
   const TimedResponse response = network.join_channel(kEdge);
   EXPECT_THAT(
       *response.body,
@@ -47,7 +64,7 @@ TEST_F(JoinRouterTest, PacksColdChannelOnRelayWithBackupInOtherCabinet) {
   EXPECT_NE(TestNetwork::get_cabinet(get_backup(response)), "c3");
 }
 
-TEST_F(JoinRouterTest, NamesTheAdmittingNodeOnlyInItsOwnUrls) {
+TEST_F(CabinetRegionJoinTest, NamesTheAdmittingNodeOnlyInItsOwnUrls) {
   std::istringstream lines(*network.join_channel(kEdge).body);
   int url_count = 0;
   for (std::string line; std::getline(lines, line);) {
@@ -58,7 +75,7 @@ TEST_F(JoinRouterTest, NamesTheAdmittingNodeOnlyInItsOwnUrls) {
   EXPECT_GT(url_count, 1);
 }
 
-TEST_F(JoinRouterTest, MakesBackupTheSteeringServer) {
+TEST_F(CabinetRegionJoinTest, MakesBackupTheSteeringServer) {
   const TimedResponse response = network.join_channel(kEdge);
   const NodeId backup = get_backup(response);
   EXPECT_THAT(*response.body, HasSubstr("SERVER-URI=\"http://" + backup +
@@ -66,7 +83,7 @@ TEST_F(JoinRouterTest, MakesBackupTheSteeringServer) {
                                         "\",PATHWAY-ID=\"c3-n0\"\n"));
 }
 
-TEST_F(JoinRouterTest, UrlsUseThePublicHost) {
+TEST_F(CabinetRegionJoinTest, UrlsUseThePublicHost) {
   for (const NodeId& node_id : network.get_node_ids()) {
     Directory& directory = network.get_node(node_id).context.get_directory();
     pb::NodeInfo relay = *directory.find_node("c3-n0");
@@ -77,7 +94,7 @@ TEST_F(JoinRouterTest, UrlsUseThePublicHost) {
   EXPECT_EQ(get_target(network.join_channel(kEdge)), "relay.example.com");
 }
 
-TEST_F(JoinRouterTest, ReplicasLearnTheAudienceOnceThroughTheRelayTree) {
+TEST_P(JoinRouterTest, ReplicasLearnTheAudienceOnceThroughTheRelayTree) {
   const auto get_audience = [&] {
     std::uint32_t audience = 0;
     for (const NodeId& replica : network.config.membership().replicas()) {
@@ -131,7 +148,7 @@ TEST(JoinRaidTest, ServesHotChannelAtEntryNode) {
   EXPECT_LT(response.latency, 60ms);  // One read barrier.
 }
 
-TEST_F(JoinRouterTest, PacksJoinsAgainSoonAfterSurge) {
+TEST_F(CabinetRegionJoinTest, PacksJoinsAgainSoonAfterSurge) {
   for (int index = 0; index < 200; ++index)
     network.start_request(kEdge, ViewerRequest::Kind::kJoin);
   network.run_for(20s);
@@ -143,7 +160,7 @@ TEST_F(JoinRouterTest, PacksJoinsAgainSoonAfterSurge) {
   EXPECT_EQ(get_target(network.join_channel(kEdge)), "c3-n0");
 }
 
-TEST_F(JoinRouterTest, SubscribesToNothing) {
+TEST_F(CabinetRegionJoinTest, SubscribesToNothing) {
   network.save_segments();
   EXPECT_EQ(network.join_channel(kEdge).status, 200);
   network.run_for(10s);
@@ -152,7 +169,7 @@ TEST_F(JoinRouterTest, SubscribesToNothing) {
   EXPECT_EQ(network.message_count, 7);
 }
 
-TEST_F(JoinRouterTest, LeavesARelayThatAdmitsButReachesNoReplica) {
+TEST_F(CabinetRegionJoinTest, LeavesARelayThatAdmitsButReachesNoReplica) {
   network.filter = [](const NodeId& source, const SendMessage& send) {
     return source != "c3-n0" || !send.message.delivery().to_origin();
   };
@@ -162,17 +179,17 @@ TEST_F(JoinRouterTest, LeavesARelayThatAdmitsButReachesNoReplica) {
   EXPECT_EQ(get_target(network.join_channel(kEdge)), "c3-n1");
 }
 
-TEST_F(JoinRouterTest, SkipsDeadRelay) {
+TEST_F(CabinetRegionJoinTest, SkipsDeadRelay) {
   network.dead_nodes = {"c3-n0"};
   EXPECT_EQ(get_target(network.join_channel(kEdge)), "c3-n1");
 }
 
-TEST_F(JoinRouterTest, WaitsForRelayWhoseLinkIsSlow) {
+TEST_F(CabinetRegionJoinTest, WaitsForRelayWhoseLinkIsSlow) {
   network.added_delays = {{"c3-n0", 200ms}};
   EXPECT_EQ(get_target(network.join_channel(kEdge)), "c3-n0");
 }
 
-TEST_F(JoinRouterTest, AnswersWithinOneSecondWhenEveryLinkIsSlow) {
+TEST_P(JoinRouterTest, AnswersWithinOneSecondWhenEveryLinkIsSlow) {
   for (const NodeId& node_id : network.get_node_ids()) {
     if (node_id != kEdge) network.added_delays[node_id] = 2s;
   }
@@ -181,14 +198,14 @@ TEST_F(JoinRouterTest, AnswersWithinOneSecondWhenEveryLinkIsSlow) {
   EXPECT_LT(response.latency, 1s);
 }
 
-TEST_F(JoinRouterTest, AnswersWhenEveryOtherNodeIsDead) {
+TEST_P(JoinRouterTest, AnswersWhenEveryOtherNodeIsDead) {
   for (const NodeId& node_id : network.get_node_ids()) network.dead_nodes.insert(node_id);
   const TimedResponse response = network.join_channel(kEdge);
   EXPECT_THAT(*response.body, HasSubstr(R"("unavailable")"));
   EXPECT_LT(response.latency, 1s);
 }
 
-TEST_F(JoinRouterTest, IsolatedStoppingNodeDoesNotReportOverload) {
+TEST_P(JoinRouterTest, IsolatedStoppingNodeDoesNotReportOverload) {
   for (const NodeId& node_id : network.get_node_ids()) network.dead_nodes.insert(node_id);
   network.get_node(kEdge).context.begin_stop();
   const TimedResponse response = network.join_channel(kEdge);
@@ -196,7 +213,7 @@ TEST_F(JoinRouterTest, IsolatedStoppingNodeDoesNotReportOverload) {
   EXPECT_THAT(*response.body, testing::HasSubstr(R"("unavailable")"));
 }
 
-TEST_F(JoinRouterTest, StoppingCabinetFindsTargetWhileAnotherIsSilent) {
+TEST_P(JoinRouterTest, StoppingCabinetFindsTargetWhileAnotherIsSilent) {
   for (const char* node_id : {"c3-n0", "c3-n1", "c3-n2"})
     network.get_node(node_id).context.begin_stop();
   network.isolated_cabinets = {"c1"};
@@ -206,7 +223,7 @@ TEST_F(JoinRouterTest, StoppingCabinetFindsTargetWhileAnotherIsSilent) {
   }
 }
 
-TEST_F(JoinRouterTest, DrainedNodeRedirectsOnlyOnceOtherNodesCanKnowOfTheDrain) {
+TEST_P(JoinRouterTest, DrainedNodeRedirectsOnlyOnceOtherNodesCanKnowOfTheDrain) {
   network.save_segments();
   network.run_for(1s);
   Directory& directory = network.get_node(kEdge).context.get_directory();
@@ -220,12 +237,12 @@ TEST_F(JoinRouterTest, DrainedNodeRedirectsOnlyOnceOtherNodesCanKnowOfTheDrain) 
   EXPECT_EQ(network.get_playlist(kEdge).status, 307);
 }
 
-TEST_F(JoinRouterTest, OffersSuppressedBackupIfNoOtherExists) {
+TEST_P(JoinRouterTest, OffersSuppressedBackupIfNoOtherExists) {
   network.update_nodes([](pb::NodeInfo& node) { node.set_suppressed(node.cabinet() != "c3"); });
   EXPECT_THAT(get_backup(network.join_channel(kEdge)), testing::MatchesRegex("c[0-2]-n."));
 }
 
-TEST_F(JoinRouterTest, SpillsToOtherCabinetWhenOwnIsFull) {
+TEST_F(CabinetRegionJoinTest, SpillsToOtherCabinetWhenOwnIsFull) {
   set_utilization(0.8, "c3");
   network.run_for(4s);
   network.join_channel(kEdge);  // The router then probes another cabinet.
@@ -235,7 +252,7 @@ TEST_F(JoinRouterTest, SpillsToOtherCabinetWhenOwnIsFull) {
   EXPECT_EQ(TestNetwork::get_cabinet(get_backup(response)), "c3");
 }
 
-TEST_F(JoinRouterTest, PrefersLessLoadedNodeWhenAllAreBusy) {
+TEST_P(JoinRouterTest, PrefersLessLoadedNodeWhenAllAreBusy) {
   set_utilization(0.72);
   set_utilization(0.88, kEdge);
   network.run_for(4s);
@@ -245,7 +262,7 @@ TEST_F(JoinRouterTest, PrefersLessLoadedNodeWhenAllAreBusy) {
   }
 }
 
-TEST_F(JoinRouterTest, BoundsEachNodeInBurstThatMeterHasNotSeen) {
+TEST_F(CabinetRegionJoinTest, BoundsEachNodeInBurstThatMeterHasNotSeen) {
   std::vector<RequestId> requests(3000);
   for (RequestId& request_id : requests) {
     request_id = network.start_request(kEdge, ViewerRequest::Kind::kJoin, {}, "");
@@ -262,7 +279,30 @@ TEST_F(JoinRouterTest, BoundsEachNodeInBurstThatMeterHasNotSeen) {
   }
 }
 
-TEST_F(JoinRouterTest, AdmitsOnlyViewersWhoseFirstSegmentsTakeAboutTwoSeconds) {
+TEST_P(JoinRouterTest, BoundsEachNodeAndTheRequestsOfAnInstantBurst) {
+  constexpr int kJoinCount = 3000;
+  int request_count = 0;
+  network.filter = [&](const NodeId& /*source*/, const SendMessage& send) {
+    request_count += static_cast<int>(send.message.delivery().has_admit_request());
+    return true;
+  };
+  std::vector<RequestId> requests(kJoinCount);
+  for (RequestId& request_id : requests) {
+    request_id = network.start_request(kEdge, ViewerRequest::Kind::kJoin, {}, "");
+  }
+  std::map<NodeId, int> viewer_counts;
+  for (const RequestId request_id : requests) {
+    const TimedResponse response = network.wait_for_response(request_id);
+    if (response.status == 200) ++viewer_counts[get_target(response)];
+  }
+  EXPECT_GE(viewer_counts.size(), 3U);
+  for (const auto& [node_id, count] : viewer_counts) {
+    EXPECT_LE(count * 3'000'000ULL, TestNetwork::kUplinkBps) << node_id;
+  }
+  EXPECT_LE(request_count, 3 * kJoinCount);
+}
+
+TEST_P(JoinRouterTest, AdmitsOnlyViewersWhoseFirstSegmentsTakeAboutTwoSeconds) {
   std::vector<RequestId> requests(100);
   for (RequestId& request_id : requests) {
     request_id = network.start_request(kEdge, ViewerRequest::Kind::kJoin, {}, "");
@@ -275,7 +315,7 @@ TEST_F(JoinRouterTest, AdmitsOnlyViewersWhoseFirstSegmentsTakeAboutTwoSeconds) {
   EXPECT_THAT(admitted_count, testing::AllOf(testing::Ge(5), testing::Le(12)));
 }
 
-TEST_F(JoinRouterTest, AvoidsBackupInCabinetWhoseHeartbeatsHaveJustStopped) {
+TEST_F(CabinetRegionJoinTest, AvoidsBackupInCabinetWhoseHeartbeatsHaveJustStopped) {
   const auto count_backups_in_c1 = [&] {
     int count = 0;
     for (int index = 0; index < 20; ++index) {
@@ -296,7 +336,7 @@ TEST_F(JoinRouterTest, AvoidsBackupInCabinetWhoseHeartbeatsHaveJustStopped) {
   EXPECT_GT(count_backups_in_c1(), 0);
 }
 
-TEST_F(JoinRouterTest, RefusesNothingBelowSeventyPercent) {
+TEST_P(JoinRouterTest, RefusesNothingBelowSeventyPercent) {
   network.save_segments(20);
   set_utilization(0.69);
   for (int index = 0; index < 30; ++index) {
@@ -306,7 +346,7 @@ TEST_F(JoinRouterTest, RefusesNothingBelowSeventyPercent) {
   }
 }
 
-TEST_F(JoinRouterTest, ShedsNothingForTheRefillOfBuffersAfterAFailover) {
+TEST_P(JoinRouterTest, ShedsNothingForTheRefillOfBuffersAfterAFailover) {
   network.save_segments(20);
   set_utilization(0.69);
   network.run_for(10s);
@@ -318,7 +358,7 @@ TEST_F(JoinRouterTest, ShedsNothingForTheRefillOfBuffersAfterAFailover) {
     EXPECT_EQ(network.get_segment(kEdge, sequence).status, 200);
 }
 
-TEST_F(JoinRouterTest, WithdrawsARenditionWhenTheQueueNeverDrains) {
+TEST_P(JoinRouterTest, WithdrawsARenditionWhenTheQueueNeverDrains) {
   EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 200);
   set_utilization(0.82);
   network.run_for(10s);
@@ -329,7 +369,7 @@ TEST_F(JoinRouterTest, WithdrawsARenditionWhenTheQueueNeverDrains) {
   EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 503);
 }
 
-TEST_F(JoinRouterTest, RefusesJoinsAndWithdrawsOnlyForViewersWhenServerThreadsBind) {
+TEST_P(JoinRouterTest, RefusesJoinsAndWithdrawsOnlyForViewersWhenServerThreadsBind) {
   set_utilization(0.3);
   network.server_utilization = 0.69;
   network.run_for(10s);
@@ -347,7 +387,7 @@ TEST_F(JoinRouterTest, RefusesJoinsAndWithdrawsOnlyForViewersWhenServerThreadsBi
   EXPECT_EQ(network.get_playlist(kEdge, {}, "source").status, 503);
 }
 
-TEST_F(JoinRouterTest, AdmitsViewersOnBusyServerThreadsUntilTheyCannotStepDown) {
+TEST_P(JoinRouterTest, AdmitsViewersOnBusyServerThreadsUntilTheyCannotStepDown) {
   network.save_segments(20);
   network.server_utilization = 0.88;
   const auto join_beside_viewers = [&](const char* rendition) {
@@ -361,7 +401,7 @@ TEST_F(JoinRouterTest, AdmitsViewersOnBusyServerThreadsUntilTheyCannotStepDown) 
   EXPECT_EQ(join_beside_viewers("360p"), 503);
 }
 
-TEST_F(JoinRouterTest, DeflectsViewersOnlyWhileSaturatedWithNothingLeftToWithdraw) {
+TEST_P(JoinRouterTest, DeflectsViewersOnlyWhileSaturatedWithNothingLeftToWithdraw) {
   const OverloadManager& overload = network.get_node(kEdge).service.get_overload_manager();
   network.join_channel(kEdge);
   network.queue_delay = 4s;
@@ -375,7 +415,7 @@ TEST_F(JoinRouterTest, DeflectsViewersOnlyWhileSaturatedWithNothingLeftToWithdra
   EXPECT_FALSE(overload.get_status().deflects_viewers);
 }
 
-TEST_F(JoinRouterTest, SendsAdmittedViewerToLessLoadedNodeWhenAllAreBusy) {
+TEST_P(JoinRouterTest, SendsAdmittedViewerToLessLoadedNodeWhenAllAreBusy) {
   const std::string playlist = *network.join_channel(kEdge).body;
   const std::size_t token_index = playlist.rfind('?') + 1;
   network.query = playlist.substr(token_index, playlist.size() - token_index - 1);
@@ -388,7 +428,7 @@ TEST_F(JoinRouterTest, SendsAdmittedViewerToLessLoadedNodeWhenAllAreBusy) {
   }
 }
 
-TEST_F(JoinRouterTest, LengthensRetryAfterWithTheNumberOfWaitingViewers) {
+TEST_P(JoinRouterTest, LengthensRetryAfterWithTheNumberOfWaitingViewers) {
   network.queue_delay = 4s;
   network.run_for(1s);
   EXPECT_LE(network.join_channel(kEdge).retry_after_s, 3);
@@ -400,7 +440,7 @@ TEST_F(JoinRouterTest, LengthensRetryAfterWithTheNumberOfWaitingViewers) {
   EXPECT_LE(network.join_channel(kEdge).retry_after_s, 3);
 }
 
-TEST_F(JoinRouterTest, AdmitsOnlyAViewerWithTheTokenWhileTheQueueIsLong) {
+TEST_P(JoinRouterTest, AdmitsOnlyAViewerWithTheTokenWhileTheQueueIsLong) {
   const std::string playlist = *network.join_channel(kEdge).body;
   const std::size_t token_index = playlist.rfind('?') + 1;
   const std::string token = playlist.substr(token_index, playlist.size() - token_index - 1);
@@ -417,7 +457,7 @@ TEST_F(JoinRouterTest, AdmitsOnlyAViewerWithTheTokenWhileTheQueueIsLong) {
   EXPECT_EQ(network.join_channel("c1-n2").status, 200);
 }
 
-TEST_F(JoinRouterTest, TakesJoinsThatFetchNothingForNoDemand) {
+TEST_P(JoinRouterTest, TakesJoinsThatFetchNothingForNoDemand) {
   network.save_segments(20);
   set_utilization(0.6);
   network.run_for(10s);
@@ -433,7 +473,7 @@ TEST_F(JoinRouterTest, TakesJoinsThatFetchNothingForNoDemand) {
   EXPECT_EQ(network.event_counts["bandwidth_shedding_changed"], 0);
 }
 
-TEST_F(JoinRouterTest, RestoresNoRenditionWhileJoinsAreRefused) {
+TEST_P(JoinRouterTest, RestoresNoRenditionWhileJoinsAreRefused) {
   network.join_channel(kEdge);
   set_utilization(0.95);
   network.run_for(20s);
@@ -453,7 +493,7 @@ TEST_F(JoinRouterTest, RestoresNoRenditionWhileJoinsAreRefused) {
   EXPECT_EQ(run_joins(0), 200);
 }
 
-TEST_F(JoinRouterTest, DrawsBackupsEvenlyOverTheNodesOfUnevenCabinets) {
+TEST_F(CabinetRegionJoinTest, DrawsBackupsEvenlyOverTheNodesOfUnevenCabinets) {
   for (const char* node_id : {"c1-n1", "c1-n2"}) {
     network.get_node(kEdge).context.get_directory().remove_node(node_id);
   }
@@ -465,7 +505,7 @@ TEST_F(JoinRouterTest, DrawsBackupsEvenlyOverTheNodesOfUnevenCabinets) {
   EXPECT_NEAR(small_cabinet_count, 100, 35);
 }
 
-TEST_F(JoinRouterTest, ShedsRewindThenTopRenditionsThenJoinsAndRecovers) {
+TEST_P(JoinRouterTest, ShedsRewindThenTopRenditionsThenJoinsAndRecovers) {
   network.save_segments(20);
   for (const NodeId& node_id : network.get_node_ids()) network.join_channel(node_id);
   set_utilization(0.88);
