@@ -267,9 +267,10 @@ bool DeliveryService::admit_request(const NodeId& source, const pb::ChannelConfi
   }
   bool is_guest = request.to_substitute();
   if (request.has_admit_request()) {
-    const pb::NodeInfo* node = context_.get_directory().find_node(source);
-    is_guest = node == nullptr || node->cabinet() != context_.get_settings().self.cabinet() ||
-               !streams_.get_route(config).serves_cabinet;
+    if (source == context_.get_node_id()) return true;
+    // A router is a relay, and computes no route for a channel that it only routes.
+    is_guest = request.admit_request().role() != pb::AdmitRequest::ROLE_ROUTER ||
+               !relays_serve_cabinet(context_.get_directory(), context_.get_settings().self);
   }
   if (is_guest ? peer_limiter_.admit_guest(config.id(), source,
                                            streams_.get_route(config).max_child_count)

@@ -229,6 +229,12 @@ std::vector<NodeId> select_relays(const Directory& directory, const pb::ChannelC
   return sort_nodes(directory, config, cabinet, kRelayCount);
 }
 
+bool relays_serve_cabinet(const Directory& directory, const pb::NodeInfo& self) {
+  const auto cabinet = directory.get_cabinets().find(self.cabinet());
+  return cabinet != directory.get_cabinets().end() &&
+         cabinet->second.size() <= kRelayCount + kInnerEdgeCount;
+}
+
 Route compute_route(const Directory& directory, const pb::ChannelConfig& config,
                     const Settings& settings) {
   const pb::NodeInfo& self = settings.self;
@@ -241,9 +247,6 @@ Route compute_route(const Directory& directory, const pb::ChannelConfig& config,
     *route.membership.mutable_replicas() = owner->membership().replicas();
   }
   route.relays = select_relays(directory, config, self.cabinet());
-  route.serves_cabinet =
-      contains_node(route.relays, self.id()) &&
-      directory.get_cabinets().at(self.cabinet()).size() <= kRelayCount + kInnerEdgeCount;
   const CabinetOrder cabinets(directory, config, settings);
   std::vector<std::size_t> parents = cabinets.select_parents();
   route.depth = parents.empty() ? 0 : cabinets.get_own_level();

@@ -36,7 +36,6 @@ struct Route {
   Tier tier = pb::DeliveryMessage::TIER_EDGE;
   int depth = 0;                    // The relays between this node and a replica.
   std::size_t max_child_count = 0;  // Of this position, including a replica's roots.
-  bool serves_cabinet = false;      // Those include every other node of its cabinet.
   std::vector<NodeId> relays;       // Of this node's cabinet.
   std::vector<Source> sources;      // In order of preference for segment bytes.
   pb::Membership membership;
@@ -55,6 +54,9 @@ struct Route {
 [[nodiscard]] std::vector<NodeId> select_relays(const Directory& directory,
                                                 const pb::ChannelConfig& config,
                                                 const std::string& cabinet);
+
+// True if every other node of the cabinet of `self` is a child of its relays.
+[[nodiscard]] bool relays_serve_cabinet(const Directory& directory, const pb::NodeInfo& self);
 
 // Takes time proportional to the number of cabinets plus the size of seven cabinets.
 [[nodiscard]] Route compute_route(const Directory& directory, const pb::ChannelConfig& config,
