@@ -112,8 +112,7 @@ TEST_F(OverloadActionsTest, RefusesLowerPrioritiesForAWhileAfterAHigherOne) {
   request_wait = 0s;
   run_for(2500ms);
   EXPECT_FALSE(admit_join(normal));
-  EXPECT_TRUE(admit_join(high));
-  run_for(10s);
+  run_for(15s);
   EXPECT_TRUE(admit_join(low));
 }
 
@@ -126,15 +125,15 @@ TEST_F(OverloadActionsTest, TakesItsActionsInOrderAsAQueueGrowsAndThenRecovers) 
   run_for(10s);
   EXPECT_TRUE(manager.is_refusing_rewind(normal));
   EXPECT_TRUE(admit_join(normal));
-  request_wait = 60ms;
+  request_wait = 50ms;
   run_for(3s);
   EXPECT_FALSE(admit_join(normal));
   EXPECT_TRUE(manager.admit_channel(normal));
-  EXPECT_FALSE(manager.get_status().refuses_new_viewers);
+  EXPECT_FALSE(manager.get_status().returning_viewer_limit);
   request_wait = 300ms;
   run_for(10s);
   EXPECT_FALSE(manager.admit_channel(normal));
-  EXPECT_TRUE(manager.get_status().refuses_new_viewers);
+  EXPECT_TRUE(manager.get_status().returning_viewer_limit);
   EXPECT_EQ(list_withdrawn_counts(), (Counts{0, 0, 0}));  // They would free no messages.
   EXPECT_TRUE(admit_join(normal, false, pb::AdmitRequest::BOUND_NONE));
   EXPECT_TRUE(manager.admit_channel(normal));
@@ -155,6 +154,33 @@ TEST_F(OverloadActionsTest, ShedsNothingForBurstsOrForAQueueWithoutViewers) {
   run_for(10s);
   EXPECT_TRUE(admit_join(normal));
   EXPECT_EQ(manager.get_status().level, 0);
+}
+
+TEST_F(OverloadActionsTest, RefusesJoinsOnceEveryBurstKeepsPlayingViewersWaiting) {
+  const auto run_segment = [&](Duration burst_wait) {
+    sample.response_waits.add_wait(burst_wait);
+    run_for(2s);
+    return admit_join(normal);
+  };
+  for (const Duration wait : {100ms, 100ms, 3000ms, 100ms, 100ms}) EXPECT_TRUE(run_segment(wait));
+  run_segment(700ms);
+  EXPECT_FALSE(run_segment(700ms));
+}
+
+TEST_F(OverloadActionsTest, IgnoresDipsOfAQueueWhileJoinsWaitButNotItsEnd) {
+  const auto count_admissions = [&](Duration wait, Duration duration) {
+    int count = 0;
+    for (request_wait = wait; duration > 0s; duration -= kInterval) {
+      run_for(kInterval);
+      count += admit_join(normal) ? 1 : 0;
+    }
+    return count;
+  };
+  count_admissions(80ms, 60s);
+  EXPECT_EQ(count_admissions(15ms, 5s), 0);
+  count_admissions(80ms, 5s);
+  count_admissions(0ms, 5s);
+  EXPECT_EQ(count_admissions(0ms, 5s), 20);
 }
 
 TEST_F(OverloadActionsTest, RefusesJoinsForTheDelayOfTheLogCore) {
@@ -216,7 +242,7 @@ TEST_F(OverloadActionsTest, AsksOtherNodesOnlyWithinABudgetWhileBusy) {
 TEST_F(OverloadActionsTest, WithdrawsRelayedBytesFromSubscribersToo) {
   manager.register_ladder(normal);
   received_bps = 500e6;
-  request_wait = 60ms;
+  request_wait = 35ms;
   run_for(5s);
   EXPECT_FALSE(manager.admit_rendition(normal, kSourceLog));
   EXPECT_TRUE(manager.admit_rendition(normal, kLowestLog));

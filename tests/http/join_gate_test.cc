@@ -25,15 +25,20 @@ class JoinGateTest : public testing::Test {
     return request.request_count;
   }
 
-  int count_passed(int count, Resource resource = {.channel = "match"}, bool refuses_all = false) {
+  int count_passed(int count, Resource resource = {.channel = "match"},
+                   bool limits_returns = false) {
     int passed_count = 0;
     while (count-- > 0)
-      passed_count += gate.refuse_request(resource, ++last_id, refuses_all, now) ? 0 : 1;
+      passed_count += gate.refuse_request(resource, ++last_id,
+                                          {limits_returns ? 100ms : 0ms, delays_refusals}, now)
+                          ? 0
+                          : 1;
     return passed_count;
   }
 
   JoinGate gate;
   MonotonicTime now;
+  bool delays_refusals = true;
   std::uint64_t last_id = 0;
 };
 
@@ -53,10 +58,19 @@ TEST_F(JoinGateTest, RepeatsARefusalWithinHalfASecondAndReportsTheCount) {
   EXPECT_EQ(answer_join("overloaded"), 1);
 }
 
+TEST_F(JoinGateTest, SendsAnUndelayedRefusalAheadOfDelayedOnes) {
+  answer_join("overloaded");
+  count_passed(100);
+  delays_refusals = false;
+  ASSERT_EQ(count_passed(1), 0);
+  EXPECT_EQ(gate.take_due_refusal(now).value().waiter_id, last_id);
+  EXPECT_FALSE(gate.take_due_refusal(now));
+}
+
 TEST_F(JoinGateTest, PassesProbesAndTwoJoinsPerAdmissionUntilRefusalsEnd) {
   answer_join("overloaded");
   count_passed(100);
-  now += 250ms;
+  now += 500ms;
   EXPECT_EQ(count_passed(100), 1);
   answer_join("");
   EXPECT_EQ(count_passed(100), 2);
@@ -71,19 +85,28 @@ TEST_F(JoinGateTest, PassesOtherChannelsSchemesAndProxies) {
   EXPECT_EQ(count_passed(100, {.channel = "match", .is_relative = true}, true), 100);
 }
 
-TEST_F(JoinGateTest, PassesAdmittedViewersUnlessTheNodeRefusesAll) {
+TEST_F(JoinGateTest, PassesAdmittedViewersAtTheRateThatTheNodeAllows) {
   answer_join("overloaded");
-  for (const Resource& resource :
-       {Resource{.channel = "match", .query = "a=1&admitted=1f"},
-        Resource{.kind = ViewerRequest::Kind::kPlaylist, .channel = "match"}}) {
-    EXPECT_EQ(count_passed(100, resource), 100);
-    EXPECT_EQ(count_passed(100, resource, true), 0);
-  }
+  const Resource rejoin{.channel = "match", .query = "a=1&admitted=1f"};
+  const Resource playlist{.kind = ViewerRequest::Kind::kPlaylist, .channel = "match"};
+  EXPECT_EQ(count_passed(100, rejoin), 100);
+  EXPECT_EQ(count_passed(100, playlist), 100);
+  EXPECT_EQ(count_passed(100, playlist, true), 3);
+  EXPECT_EQ(count_passed(100, rejoin, true), 0);
+  now += 100ms;
+  EXPECT_EQ(count_passed(100, rejoin, true), 100);
+  EXPECT_EQ(count_passed(100, playlist, true), 1);
+  EXPECT_THAT(gate.take_due_refusal(now + 1s).value().response->fields,
+              testing::ContainsRegex("Retry-After: 1[123]\r"));
+}
+
+TEST_F(JoinGateTest, RepeatsTheFailureOfAJoinsBarrier) {
+  answer_join("unavailable");
+  EXPECT_EQ(count_passed(100), 8);
 }
 
 TEST_F(JoinGateTest, RepeatsNoRefusalThatConcernsOneKindOfJoin) {
   answer_join("off_air");
-  answer_join("unavailable");
   answer_join("overloaded", {.rewind = RewindQuery{}});
   answer_join("overloaded", {.is_relative = true});
   EXPECT_EQ(count_passed(100), 100);

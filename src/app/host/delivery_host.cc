@@ -237,13 +237,15 @@ void DeliveryHost::sample_resources() {
                      .handshake_waits = viewers.handshake_waits,
                      .unix_time_ms = read_unix_time_ms()});
   overload_status_ = core_.get_overload_manager().get_status();
-  viewer_server_.set_limits({.egress_bps = overload_status_.egress_limit_bps,
-                             .cores = overload_status_.cpu_limit_cores,
-                             .is_short_of_cpu = overload_status_.is_short_of_cpu,
-                             .deflects_viewers = overload_status_.deflects_viewers,
-                             .refuses_new_viewers = overload_status_.refuses_new_viewers,
-                             .join_share = overload_status_.join_share,
-                             .handshakes_per_second = overload_status_.handshake_limit});
+  viewer_server_.set_limits(
+      {.egress_bps = overload_status_.egress_limit_bps,
+       .cores = overload_status_.cpu_limit_cores,
+       .is_short_of_cpu = overload_status_.is_short_of_cpu,
+       .deflects_viewers = overload_status_.deflects_viewers,
+       .returning_viewers_per_second = overload_status_.returning_viewer_limit,
+       .delays_refusals = overload_status_.delays_refusals,
+       .join_share = overload_status_.join_share,
+       .handshakes_per_second = overload_status_.handshake_limit});
   update_snapshot();
   sample_time_ = MonotonicClock::now();
   schedule_sample(viewers.connection_count > 0 ? kBusySampleInterval : kIdleSampleInterval);

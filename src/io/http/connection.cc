@@ -220,8 +220,9 @@ ResponsePointer Connection::find_steering_response(const Resource& resource) {
 bool Connection::refuse_new_viewer(const Resource& resource) {
   return (resource.kind == ViewerRequest::Kind::kJoin ||
           (resource.kind == ViewerRequest::Kind::kPlaylist && !is_playing_)) &&
-         context_.join_gate.refuse_request(resource, id_, context_.shared->refuses_new_viewers,
-                                           context_.now);
+         context_.join_gate.refuse_request(
+             resource, id_, {context_.shared->return_interval, context_.shared->delays_refusals},
+             context_.now);
 }
 
 bool Connection::should_deflect(const Resource& resource) {

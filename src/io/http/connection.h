@@ -56,7 +56,8 @@ struct SharedServerState {
   std::atomic<Duration> handshake_interval{};  // Of each worker.
   std::atomic<double> join_share = 0.8;
   std::atomic<bool> deflects_viewers = false;
-  std::atomic<bool> refuses_new_viewers = false;
+  std::atomic<bool> delays_refusals = true;
+  std::atomic<Duration> return_interval{};  // See JoinGate::Limits.
   std::atomic<bool> is_short_of_cpu = false;
   HeapTrimmer heap_trimmer;
   BodyFileStore body_files;

@@ -8,30 +8,50 @@ namespace {
 
 // Longer than the core takes to refuse the next probe.
 constexpr Duration kRefusalLifetime = 2s;
-constexpr Duration kProbeInterval = 250ms;
+constexpr Duration kProbeInterval = 500ms;
 constexpr int kInitialCreditCount = 8;
 constexpr int kCreditsPerAdmission = 2;
 constexpr int kMaxCreditCount = 256;
 // Slows clients that ignore Retry-After. Refusals of one interval share a wakeup.
 constexpr Duration kRefusalDelay = 400ms;
 constexpr Duration kSendInterval = 100ms;
+constexpr int kMaxAdmittedRetryAfterS = 11;  // Such a viewer must not wait behind new ones.
+constexpr Duration kReturnBurstDuration = 250ms;
 constexpr Duration kJoinLifetime = 10s;
 
 bool is_admitted(std::string_view query) {
   return query.starts_with("admitted=") || query.find("&admitted=") != std::string_view::npos;
 }
 
+std::array<ResponsePointer, 3> render_refusals(const ViewerResponse& response, int retry_after_s) {
+  std::array<ResponsePointer, 3> responses;
+  for (ResponsePointer& rendered : responses) {
+    rendered = render_response(
+        {}, {.status = 503, .body = response.body, .retry_after_s = retry_after_s++},
+        ContentKind::kJoin);
+  }
+  return responses;
+}
+
 }  // namespace
 
-bool JoinGate::refuse_request(const Resource& resource, WaiterId waiter_id, bool refuses_all,
+bool JoinGate::refuse_request(const Resource& resource, WaiterId waiter_id, Limits limits,
                               MonotonicTime now) {
   if (channels_.empty() || resource.is_relative) return false;
   const auto entry = channels_.find({std::string(resource.channel), resource.secure});
   if (entry == channels_.end() || now - entry->second.refusal_time >= kRefusalLifetime)
     return false;
   Channel& channel = entry->second;
-  if (resource.kind != ViewerRequest::Kind::kJoin || is_admitted(resource.query)) {
-    if (!refuses_all) return false;
+  const bool is_admitted_viewer =
+      resource.kind != ViewerRequest::Kind::kJoin || is_admitted(resource.query);
+  if (is_admitted_viewer) {
+    if (limits.return_interval == 0s || next_return_time_ <= now) {
+      if (resource.kind == ViewerRequest::Kind::kPlaylist) {
+        next_return_time_ =
+            std::max(next_return_time_, now - kReturnBurstDuration) + limits.return_interval;
+      }
+      return false;
+    }
   } else if (channel.credit_count > 0) {
     --channel.credit_count;
     return false;
@@ -40,9 +60,15 @@ bool JoinGate::refuse_request(const Resource& resource, WaiterId waiter_id, bool
     return false;
   }
   ++channel.unreported_count;
-  const MonotonicTime time = now + kRefusalDelay + kSendInterval;
-  refusals_.push_back({waiter_id, channel.responses.at(++refusal_count_ % channel.responses.size()),
-                       time - time.time_since_epoch() % kSendInterval});
+  const auto& responses = is_admitted_viewer ? channel.admitted_responses : channel.responses;
+  Refusal refusal{waiter_id, responses.at(++refusal_count_ % responses.size()), now};
+  if (limits.delays_refusals) {
+    const MonotonicTime time = now + kRefusalDelay + kSendInterval;
+    refusal.send_time = time - time.time_since_epoch() % kSendInterval;
+    refusals_.push_back(std::move(refusal));
+  } else {
+    refusals_.push_front(std::move(refusal));
+  }
   return true;
 }
 
@@ -69,7 +95,8 @@ void JoinGate::record_response(const ViewerResponse& response, MonotonicTime now
       count = std::min(count + kCreditsPerAdmission, kMaxCreditCount);
     }
   } else if (response.status == 503 && response.body &&
-             response.body->starts_with(R"({"code":"overloaded")")) {
+             (response.body->starts_with(R"({"code":"overloaded")") ||
+              response.body->starts_with(R"({"code":"unavailable")"))) {
     Channel& channel =
         channels_.try_emplace(key, Channel{now, now, kInitialCreditCount}).first->second;
     channel.refusal_time = now;
@@ -77,12 +104,9 @@ void JoinGate::record_response(const ViewerResponse& response, MonotonicTime now
         channel.responses.front()) {
       return;
     }
-    ViewerResponse refusal{
-        .status = 503, .body = response.body, .retry_after_s = response.retry_after_s};
-    for (ResponsePointer& rendered : channel.responses) {
-      rendered = render_response({}, refusal, ContentKind::kJoin);
-      ++refusal.retry_after_s;
-    }
+    channel.responses = render_refusals(response, response.retry_after_s);
+    channel.admitted_responses =
+        render_refusals(response, std::min(response.retry_after_s, kMaxAdmittedRetryAfterS));
   }
 }
 

@@ -24,9 +24,15 @@ class JoinGate {
     MonotonicTime send_time;
   };
 
-  // Returns true if the gate takes `waiter_id`, and later refuses it. Call for each join, and with
-  // `refuses_all` for each playlist request of a new viewer that the node must not serve.
-  [[nodiscard]] bool refuse_request(const Resource& resource, WaiterId waiter_id, bool refuses_all,
+  // See ViewerLimits.
+  struct Limits {
+    Duration return_interval{};  // Between two admitted viewers that start to play.
+    bool delays_refusals = true;
+  };
+
+  // Returns true if the gate takes `waiter_id`, and later refuses it. Call for each join, and for
+  // each playlist request of a connection that does not play yet.
+  [[nodiscard]] bool refuse_request(const Resource& resource, WaiterId waiter_id, Limits limits,
                                     MonotonicTime now);
   // Call for each request to the core. Adds the gate's refusals to a join's request_count.
   void record_request(ViewerRequest& request, MonotonicTime now);
@@ -45,7 +51,9 @@ class JoinGate {
     int credit_count = 0;
     std::uint32_t unreported_count = 0;
     int retry_after_s = 0;
-    std::array<ResponsePointer, 3> responses;  // With successive values of Retry-After.
+    // With successive values of Retry-After.
+    std::array<ResponsePointer, 3> responses;
+    std::array<ResponsePointer, 3> admitted_responses;
   };
   struct Join {
     Key key;
@@ -54,7 +62,8 @@ class JoinGate {
 
   std::map<Key, Channel> channels_;
   std::unordered_map<RequestId, Join> joins_;  // That wait for the core.
-  std::deque<Refusal> refusals_;               // Earliest first.
+  std::deque<Refusal> refusals_;               // Those that are due first.
+  MonotonicTime next_return_time_ = kDistantPast;
   std::size_t refusal_count_ = 0;
 };
 

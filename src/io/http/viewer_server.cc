@@ -114,9 +114,13 @@ void ViewerServer::set_limits(const ViewerLimits& limits) {
   shared_->cores_per_thread = limits.cores / static_cast<double>(workers_.size());
   shared_->is_short_of_cpu = limits.is_short_of_cpu;
   shared_->deflects_viewers = limits.deflects_viewers;
-  shared_->refuses_new_viewers = limits.refuses_new_viewers;
+  shared_->return_interval = limits.returning_viewers_per_second
+                                 ? from_seconds(static_cast<double>(workers_.size()) /
+                                                *limits.returning_viewers_per_second)
+                                 : Duration::zero();
   shared_->handshake_interval =
       from_seconds(static_cast<double>(workers_.size()) / limits.handshakes_per_second);
+  shared_->delays_refusals = limits.delays_refusals;
   shared_->join_share = limits.join_share;
 }
 

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -69,9 +70,11 @@ struct ViewerLimits {
   // The first media playlist request of a connection that has not joined gets 503, so that its
   // player tries another node. A retry on that connection, or a request through a proxy, is served.
   bool deflects_viewers = false;
-  // While a channel's joins are refused, so are its admitted viewers that do not play here yet.
-  bool refuses_new_viewers = false;
-  double join_share = 1;  // Of a busy thread, for the connections that do not play yet.
+  // While a channel's joins are refused, this limits its admitted viewers that do not play here
+  // yet.
+  std::optional<double> returning_viewers_per_second;
+  bool delays_refusals = true;  // That slows the clients that ignore Retry-After.
+  double join_share = 1;        // Of a busy thread, for the connections that do not play yet.
   double handshakes_per_second = 1e6;  // The threads share them equally. Above 0.
 };
 

@@ -1,5 +1,7 @@
 #include "http/worker.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <pthread.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
@@ -35,7 +37,10 @@ constexpr Duration kHandshakeBurstDuration = 100ms;  // Of the handshakes that t
 // overloaded worker would serve each client just as it times out and reconnects, and so would serve
 // none.
 constexpr std::size_t kMaxOrderedHandshakeCount = 256;
-constexpr Duration kMaxOrderedDelay = 500ms;  // Also of the requests of new connections.
+constexpr Duration kMaxOrderedDelay = 300ms;  // Also of the requests of new connections.
+// A playing viewer that times out becomes a new connection, so new ones yield before that happens.
+constexpr Duration kMaxPlayingDelay = 150ms;
+constexpr double kLateJoinShare = 0.15;
 // After this wait, a client that has closed its side has given up.
 constexpr Duration kMaxAbandonedDelay = 1s;
 
@@ -44,6 +49,14 @@ Duration get_tick_interval(const ViewerServerOptions& options) {
       std::min({options.handshake_timeout, options.idle_timeout, options.request_timeout,
                 options.write_timeout, options.response_timeout});
   return std::clamp<Duration>(shortest_timeout / 4, 1ms, 1s);
+}
+
+// For a connection that has just been accepted, this is its wait in the kernel's queue.
+Duration query_idle_time(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::milliseconds(info.tcpi_last_data_recv);
 }
 
 // sendfile has no MSG_NOSIGNAL.
@@ -146,17 +159,19 @@ void Worker::run_loop() {
     distribute_responses();
     close_late_handshakes();
     if (time_divider_.may_run_joins()) run_joins();
-    if (!time_divider_.are_joins_behind() || !has_join_work()) {
+    const bool are_requests_late = is_playing_queue_late();
+    if (are_requests_late || !time_divider_.are_joins_behind() || !has_join_work()) {
       run_requests(playing_queue_, /*takes_newest=*/false);
       send_batched_responses();
       has_grants = run_granted_connections();
     }
     send_batched_responses();
     send_requests();
-    time_divider_.record_iteration({.active_time = context_.now - wake_time,
-                                    .playing_time = playing_time_,
-                                    .join_share = context_.shared->join_share,
-                                    .has_playing_work = has_grants || !playing_queue_.empty()});
+    time_divider_.record_iteration(
+        {.active_time = context_.now - wake_time,
+         .playing_time = playing_time_,
+         .join_share = are_requests_late ? kLateJoinShare : context_.shared->join_share.load(),
+         .has_playing_work = has_grants || !playing_queue_.empty()});
     publish_load(wake_time);
   }
 }
@@ -244,17 +259,23 @@ void Worker::handle_tick() {
 }
 
 void Worker::accept_connections(Listener& listener, std::size_t max_count) {
+  if (listener.state != Listener::State::kReadable) return;
+  Duration wait{};
   for (std::size_t count = 0; count < max_count && listener.state == Listener::State::kReadable;
        ++count) {
     const int descriptor =
         accept4(listener.descriptor.get_value(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
     if (descriptor >= 0) {
+      if (count + 1 == max_count) wait = query_idle_time(descriptor);
       add_connection(FileDescriptor(descriptor), listener.secure);
     } else if (errno == EAGAIN) {
       listener.state = Listener::State::kEmpty;
     } else if (errno != ECONNABORTED) {
       listener.state = Listener::State::kFailed;  // Such as EMFILE. The next tick retries.
     }
+  }
+  if (const auto length = listener.backlog_limiter.record_wait(wait, context_.now)) {
+    listen(listener.descriptor.get_value(), *length);
   }
 }
 
@@ -322,6 +343,11 @@ void Worker::run_joins() {
       join_queue_.size() < kMaxAcceptCount || is_late ? kMaxAcceptCount : kMinAcceptCount;
   for (Listener& listener : listeners_) accept_connections(listener, accept_count);
   run_handshakes();
+}
+
+bool Worker::is_playing_queue_late() {
+  const Slot* oldest = playing_queue_.empty() ? nullptr : find_slot(playing_queue_.front());
+  return oldest != nullptr && context_.now - oldest->queue_time >= kMaxPlayingDelay;
 }
 
 bool Worker::is_backlogged(std::deque<WaiterId>& queue) {

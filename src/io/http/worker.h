@@ -12,6 +12,7 @@
 #include <thread>
 #include <vector>
 
+#include "http/backlog_limiter.h"
 #include "http/connection.h"
 #include "http/cpu_pacer.h"
 #include "http/slot_map.h"
@@ -26,6 +27,7 @@ struct Listener {
   FileDescriptor descriptor;
   bool secure = false;
   State state = State::kEmpty;
+  BacklogLimiter backlog_limiter;
 };
 
 // Connections above max_connection_count that receive 503. Further ones are only closed.
@@ -83,6 +85,7 @@ class Worker {
   [[nodiscard]] Slot* find_slot(WaiterId id);
   void schedule_slot(SlotKey key);
   void run_joins();
+  [[nodiscard]] bool is_playing_queue_late();
   // True if the oldest request has waited long. First closes the oldest whose clients have left.
   [[nodiscard]] bool is_backlogged(std::deque<WaiterId>& queue);
   void run_handshakes();

@@ -13,6 +13,7 @@ namespace {
 
 // Of one channel and role. Each session polls the replicas, and gets every message of its channel.
 constexpr int kMaxSessionCount = 8;
+constexpr Duration kSaturatedResumeInterval = 1s;
 
 }  // namespace
 
@@ -70,6 +71,16 @@ void IngestService::start_session(Session& session, Resolution resolution) {
     return session.refuse(
         Error("overloaded", "this node has its limit of {} publishers of channel {} with this role",
               kMaxSessionCount, hello.channel));
+  }
+  // Publishers that an overload has disconnected try the same nodes in the same order. Together
+  // they would keep the first that accepts them saturated.
+  if (config != nullptr && hello.role == Role::kNone && hello.resumable && hello.attempt > 1 &&
+      context_.is_saturated() && !find_refusal(hello, resolution, config) &&
+      !resume_throttle_.try_acquire(context_.get_time(), kSaturatedResumeInterval)) {
+    return session.refuse(Error("overloaded",
+                                "this node is saturated, and has just accepted another publisher; "
+                                "resume channel {} at another node",
+                                hello.channel));
   }
   session.handle_resolution(resolution);
 }

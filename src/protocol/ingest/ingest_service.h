@@ -57,6 +57,7 @@ class IngestService {
   std::map<ChannelId, OrphanFinalizer> finalizers_;
   std::map<ChannelId, TailResender> resenders_;
   Timer removal_timer_{context_.get_timers(), [this] { remove_finished_owners(); }};
+  Throttle resume_throttle_;
 };
 
 }  // namespace vmesh::ingest

@@ -155,7 +155,8 @@ void JoinRouter::finish_join(const Join& join, const pb::AdmitReply* admission,
     return refuse_join(request, "unavailable", "the channel was deleted during the request");
   }
   if (admission == nullptr) {
-    const MonotonicTime send_time = join.start_time + kRefusalDelay;
+    const MonotonicTime send_time =
+        join.start_time + (overload_.may_delay_refusals() ? kRefusalDelay : 0s);
     if (context_.is_draining()) {
       return refuse_join(request, "unavailable",
                          "the node is draining, and no other node accepted the viewer", send_time);

@@ -9,8 +9,10 @@ namespace vmesh::delivery {
 // much of it.
 class CongestionFilter {
  public:
-  // `delay` is LinkEstimate::congestion_delay. Returns the part that counts as load.
-  [[nodiscard]] Duration filter_delay(MonotonicTime now, Duration delay, double viewer_count);
+  // `delay` is LinkEstimate::congestion_delay. Returns the part that counts as load. `loss_ratio`
+  // is what all links lose.
+  [[nodiscard]] Duration filter_delay(MonotonicTime now, Duration delay, double viewer_count,
+                                      double loss_ratio);
 
  private:
   MonotonicTime time_ = kDistantPast;

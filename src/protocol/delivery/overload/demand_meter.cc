@@ -8,9 +8,8 @@
 
 namespace vmesh::delivery {
 
-// A viewer requests one segment per time constant, and so counts as one request on average.
-void DemandMeter::advance_time(MonotonicTime now) {
-  if (now == time_) return;
+void DemandMeter::add_sample(MonotonicTime now) {
+  requests_.add_sample(now, request_total_);
   const double decay =
       std::exp(-to_seconds(now - std::exchange(time_, now)) / to_seconds(kTargetDuration));
   for (Demand& demand : demands_) {
@@ -22,19 +21,19 @@ void DemandMeter::advance_time(MonotonicTime now) {
 void DemandMeter::add_requests(int rank, std::uint32_t request_count, double bitrate_bps,
                                double lowest_bps) {
   Demand& demand = demands_.at(rank);
+  request_total_ += request_count;
   demand.request_count += request_count;
   demand.requested_bps += request_count * std::max(bitrate_bps, lowest_bps);
   demand.lowest_bps += request_count * lowest_bps;
 }
 
 double DemandMeter::count_viewers() const {
-  double count = 0;
-  for (const Demand& demand : demands_) count += demand.request_count;
-  return count;
+  return requests_.get_rate() * to_seconds(kTargetDuration);
 }
 
 double DemandMeter::get_lowest_share(int max_rank, double overhead_bps) const {
-  double cost_bps = (count_viewers() + 1) * overhead_bps;
+  double cost_bps = overhead_bps;
+  for (const Demand& demand : demands_) cost_bps += demand.request_count * overhead_bps;
   double lowest_bps = cost_bps;
   for (int rank = 0; rank < kPriorityCount; ++rank) {
     const Demand& demand = demands_.at(rank);

@@ -5,6 +5,7 @@
 
 #include "core/channel_settings.h"
 #include "core/time.h"
+#include "delivery/overload/rate_meter.h"
 
 namespace vmesh::delivery {
 
@@ -12,7 +13,7 @@ namespace vmesh::delivery {
 // recent segment requests. A rank is that of get_priority_rank.
 class DemandMeter {
  public:
-  void advance_time(MonotonicTime now);
+  void add_sample(MonotonicTime now);
   // `lowest_bps` is the bitrate of the lowest rendition of the requested channel.
   void add_requests(int rank, std::uint32_t request_count, double bitrate_bps, double lowest_bps);
 
@@ -34,6 +35,8 @@ class DemandMeter {
 
   MonotonicTime time_ = kDistantPast;
   std::array<Demand, kPriorityCount> demands_;
+  double request_total_ = 0;
+  RateMeter requests_;
 };
 
 }  // namespace vmesh::delivery

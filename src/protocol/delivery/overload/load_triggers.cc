@@ -16,9 +16,12 @@ constexpr Duration kSaturationLifetime = 1s;
 // A lower utilization is mostly fixed costs and preemption, and says little about the capacity.
 constexpr double kMinMeasurableUtilization = 0.25;
 constexpr double kMaxHandshakeCpuS = 1.5e-3;
+// A thread with a core of its own has a short queue up to a higher utilization.
+constexpr double kCpuShareOffset = 0.12;
 constexpr double kMinUsedCores = 0.01;
 // The standing delays at a pressure of 0.5.
 constexpr Duration kThreadReferenceDelay = 9ms;
+constexpr Duration kBurstReferenceDelay = 110ms;
 constexpr Duration kNetworkReferenceDelay = 20ms;
 constexpr Duration kHandshakeReferenceDelay = 100ms;
 // Per CPU second of the delivery core. Bytes alone give ten times this, and small messages a tenth.
@@ -70,28 +73,33 @@ void LoadTriggers::update_rates(const ResourceSample& sample) {
   cpu_time_.add_sample(now, to_seconds(sample.viewer_cpu_time_total));
   delivery_time_.add_sample(now, to_seconds(sample.protocol_cpu_time_total));
   log_time_.add_sample(now, to_seconds(sample.log_cpu_time_total));
+  requests_.add_sample(now, static_cast<double>(sample.request_waits.count));
   handshakes_.add_sample(now, static_cast<double>(sample.handshake_waits.count));
   ingress_.add_sample(now, 8 * static_cast<double>(sample.received_bytes_total));
 }
 
 void LoadTriggers::update_pressures(const ResourceSample& sample) {
   const MonotonicTime now = context_.get_time();
+  // Viewers that time out have no connection for most of the time, but keep sending requests.
+  const double demand = static_cast<double>(sample.viewer_connection_count) + requests_.get_rate();
   network_waits_.add_wait(congestion_filter_.filter_delay(
-      now, context_.get_link(context_.get_node_id()).congestion_delay,
-      static_cast<double>(sample.viewer_connection_count)));
+      now, context_.get_link(context_.get_node_id()).congestion_delay, demand,
+      uplink_.get_loss_ratio()));
   network_queue_.add_sample(now, network_waits_);
   request_queue_.add_sample(now, sample.request_waits);
   response_queue_.add_sample(now, sample.response_waits);
+  response_bursts_.add_sample(now, sample.response_waits);
   handshake_queue_.add_sample(now, sample.handshake_waits);
   const Duration delivery_delay = std::max(context_.get_queue_delay(), request_queue_.get_delay());
-  pressures_ = {
-      uplink_time_.get_rate(),
-      server_time_.get_rate(),
-      compute_pressure(response_queue_.get_delay(), kThreadReferenceDelay),
-      std::max(compute_pressure(delivery_delay, kThreadReferenceDelay), delivery_time_.get_rate()),
-      compute_pressure(log_delay_, kThreadReferenceDelay),
-      compute_pressure(network_queue_.get_delay(), kNetworkReferenceDelay),
-      compute_pressure(handshake_queue_.get_delay(), kHandshakeReferenceDelay)};
+  pressures_ = {uplink_time_.get_rate(),
+                server_time_.get_rate(),
+                std::max(compute_pressure(response_queue_.get_delay(), kThreadReferenceDelay),
+                         compute_pressure(response_bursts_.get_delay(), kBurstReferenceDelay)),
+                std::max(compute_pressure(delivery_delay, kThreadReferenceDelay),
+                         delivery_time_.get_rate() - kCpuShareOffset),
+                compute_pressure(log_delay_, kThreadReferenceDelay),
+                compute_pressure(network_queue_.get_delay(), kNetworkReferenceDelay),
+                compute_pressure(handshake_queue_.get_delay(), kHandshakeReferenceDelay)};
 }
 
 double LoadTriggers::get_queue_pressure() const {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "delivery/overload/burst_meter.h"
 #include "delivery/overload/congestion_filter.h"
 #include "delivery/overload/rate_meter.h"
 #include "delivery/overload/uplink_meter.h"
@@ -19,7 +20,7 @@ enum class Trigger : std::uint8_t {
   // The standing delays of queues, which also grow when others fill a resource that the node
   // shares.
   kViewerQueue,
-  kDeliveryCore,  // At least its thread's share of one core.
+  kDeliveryCore,  // It also follows its thread's share of one core.
   kLogCore,
   kNetwork,
   kHandshakes,
@@ -114,8 +115,10 @@ class LoadTriggers {
   RateMeter delivery_time_;
   RateMeter log_time_;
   RateMeter handshakes_;
+  RateMeter requests_;
   QueueMeter request_queue_;
   QueueMeter response_queue_;
+  BurstMeter response_bursts_;
   QueueMeter handshake_queue_;
   QueueMeter network_queue_;
   CongestionFilter congestion_filter_;

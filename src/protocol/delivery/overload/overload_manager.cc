@@ -32,14 +32,17 @@ constexpr double kMaxRelievedShare = 0.98;
 
 // Joins are refused from a pressure of the queues in this range, and the earlier actions begin
 // below it by the margin.
-constexpr double kMinFullQueuePressure = 0.6;
+constexpr double kMinFullQueuePressure = 0.7;
 constexpr double kMaxFullQueuePressure = 0.8;
 constexpr double kBusyQueueMargin = 0.04;
+constexpr double kRelayWithdrawPressure = 0.82;
+constexpr double kLateQueuePressure = 0.87;  // Playing viewers begin to time out.
 // New channels are refused too.
 constexpr double kSaturatedQueuePressure = 0.92;
 // With less of each, a queue has another cause than this node's viewers and relaying.
 constexpr std::uint64_t kMinConnectionCount = 24;
 constexpr std::size_t kMinStreamCount = 128;
+constexpr std::size_t kMinSaturatedStreamCount = 16;
 constexpr double kMinReceivedBps = 40e6;
 // These bound the growth that new viewers or streams predict, so that an idle node refuses none.
 constexpr double kPriorCount = 16;
@@ -59,10 +62,15 @@ constexpr Duration kStepDownDuration = 3 * kTargetDuration;
 constexpr Duration kRefusalLifetime = 1s;
 // Lower ranks wait this long after a refusal, since the refused viewers retry.
 constexpr Duration kRankRefusalLifetime = 4s;
-constexpr double kPeakFallPerSecond = 0.03;
-constexpr double kUtilizationNoise = 0.05;
+constexpr Duration kEpisodeGap = 4s;  // Between two refusals of one overload.
+constexpr double kUtilizationNoise = 0.1;
 // After this long with a full queue, the viewers that play come before other admitted ones.
 constexpr Duration kMaxSaturationDuration = 1s;
+constexpr Duration kProtectionDuration = 10s;
+// Per second, for that long. The first is a share of the playing viewers.
+constexpr double kReturningShare = 0.1;
+constexpr double kMinReturningRate = 20;
+constexpr double kLateReturningRate = 2;
 constexpr Duration kReportInterval = 1s;
 
 // A join that gets no answer has no Retry-After and returns at once, whereas a viewer whose segment
@@ -104,7 +112,7 @@ void OverloadManager::handle_resource_sample(const ResourceSample& sample,
   cpu_limiter_.add_sample(now, sample, triggers_.get_log_delay());
   forecast_.advance_time(now);
   forecast_.record_starts(sample.viewer_start_total);
-  demand_.advance_time(now);
+  demand_.add_sample(now);
   const Duration interval = now - std::exchange(sample_time_, now);
   const double decay = std::exp(-to_seconds(interval) / to_seconds(kMeasurementDelay));
   new_viewer_count_ *= decay;
@@ -176,7 +184,10 @@ void OverloadManager::record_remote_admission() {
 
 // A refusal sends the requester to another node, so it pays only at a node that cannot keep up.
 bool OverloadManager::admit_channel(const pb::ChannelConfig& config) {
-  if (get_queue_pressure() < kSaturatedQueuePressure + get_margin(get_rank(config)) ||
+  // On a shared host, many nodes with a few streams each are the load.
+  const double pressure = stream_count_ >= kMinSaturatedStreamCount ? triggers_.get_queue_pressure()
+                                                                    : get_queue_pressure();
+  if (pressure < kSaturatedQueuePressure + get_margin(get_rank(config)) ||
       reserved_channels_.contains(config.id())) {
     return true;
   }
@@ -189,7 +200,7 @@ bool OverloadManager::admit_rendition(const pb::ChannelConfig& config, LogNumber
   const int rank = get_rank(config);
   if (number + 1 < get_log_count(config) && triggers_.is_relaying_bytes() && !is_spared(rank) &&
       get_queue_pressure() >= get_busy_queue_pressure() &&
-      predict_relay_pressure() >= kMaxFullUtilization + get_margin(rank)) {
+      predict_relay_pressure() >= get_busy_queue_pressure() + get_margin(rank)) {
     stream_refusal_time_ = context_.get_time();
     count_action(Action::kStream);
     return false;
@@ -214,11 +225,15 @@ bool OverloadManager::is_refusing_rewind(const pb::ChannelConfig& config) const 
   return is_short_of_rewind_capacity() && !is_spared(get_rank(config));
 }
 
+bool OverloadManager::may_delay_refusals() const {
+  return held_queue_pressure_.get_pressure() < kPackUtilization && !triggers_.is_cpu_bound();
+}
+
 void OverloadManager::record_refusals(std::uint32_t count, bool is_secure) {
   if (count == 0) return;
   shed_counts_.at(static_cast<std::size_t>(Action::kJoin)) += count;
   // Threads that keep waiting have no more CPU time than they get.
-  const double cores = held_queue_pressure_ >= kPackUtilization
+  const double cores = held_queue_pressure_.get_pressure() >= kPackUtilization
                            ? std::min(triggers_.get_capacity_cores(), triggers_.get_used_cores())
                            : triggers_.get_capacity_cores();
   retry_schedule_.add_retries(context_.get_time(), count, is_secure, cores,
@@ -251,9 +266,8 @@ double OverloadManager::get_spare_utilization() const {
 }
 
 OverloadManager::Status OverloadManager::get_status() const {
-  const bool are_viewers_late =
-      triggers_.get_segment_delay() >= kTargetDuration ||
-      triggers_.get_pressure(Trigger::kViewerQueue) >= kSaturatedQueuePressure;
+  const bool are_viewers_late = triggers_.get_segment_delay() >= kTargetDuration ||
+                                triggers_.get_pressure(Trigger::kViewerQueue) >= kLateQueuePressure;
   const double late_join_share = triggers_.get_pressure(Trigger::kHandshakes) >= kPackUtilization
                                      ? kLateHandshakeShare
                                      : kLateJoinShare;
@@ -270,7 +284,8 @@ OverloadManager::Status OverloadManager::get_status() const {
           // Viewers that arrive from their other pathway would stay, since slow viewers never try
           // a withdrawn rendition again.
           .deflects_viewers = triggers_.is_saturated() && ladder_.is_exhausted(kPriorityCount - 1),
-          .refuses_new_viewers = context_.get_time() - unsaturated_time_ >= kMaxSaturationDuration};
+          .returning_viewer_limit = get_returning_viewer_limit(),
+          .delays_refusals = may_delay_refusals()};
 }
 
 void OverloadManager::fill_report(pb::NodeReport& report) const {
@@ -297,8 +312,8 @@ double OverloadManager::predict_utilization() const {
 
 // Of the handshakes, only those of retries continue after a surge.
 double OverloadManager::predict_lowest_utilization(int rank) const {
-  const double dip =
-      std::max(held_utilization_ - triggers_.get_utilization() - kUtilizationNoise, 0.0);
+  const double dip = std::max(
+      held_utilization_.get_pressure() - triggers_.get_utilization() - kUtilizationNoise, 0.0);
   if (ladder_.is_exhausted(rank)) return predict_utilization() + dip;
   const double utilization =
       dip + std::min(triggers_.get_utilization(),
@@ -317,7 +332,7 @@ double OverloadManager::predict_queue_pressure(int rank) const {
                                  demand_.get_lowest_share(rank, kRequestOverheadBps));
   const double network_pressure =
       std::min(get_queue_pressure(), triggers_.get_pressure(Trigger::kNetwork));
-  return std::max(held_queue_pressure_ * (1 - relief), network_pressure) *
+  return std::max(held_queue_pressure_.get_pressure() * (1 - relief), network_pressure) *
          (1 + std::min(growth, kMaxGrowth));
 }
 
@@ -352,7 +367,8 @@ bool OverloadManager::has_capacity(Bound bound, int rank, bool is_carried) const
   if (bound == pb::AdmitRequest::BOUND_NONE) return true;
   const double forecast = get_forecast_utilization();
   if (context_.is_saturated() || triggers_.is_saturated() || forecast >= kMaxForecastUtilization ||
-      get_queue_pressure() >= kSaturatedQueuePressure || is_refusing_joins(rank + 1)) {
+      get_queue_pressure() >= kSaturatedQueuePressure ||
+      (is_refusing_joins(rank + 1) && is_loaded())) {
     return false;
   }
   const double margin = get_margin(rank);
@@ -367,6 +383,18 @@ bool OverloadManager::has_capacity(Bound bound, int rank, bool is_carried) const
   return predict_utilization() < kSheddableUtilization &&
          predict_lowest_utilization(rank) < full_utilization_ + margin &&
          predict_queue_pressure(rank) < full_queue_pressure_ + margin;
+}
+
+bool OverloadManager::is_loaded() const {
+  return triggers_.is_saturated() || triggers_.get_sustained_utilization() >= kPackUtilization ||
+         held_queue_pressure_.get_pressure() >= get_busy_queue_pressure();
+}
+
+// Viewers that have timed out return together, and would make those that still play time out too.
+std::optional<double> OverloadManager::get_returning_viewer_limit() const {
+  if (context_.get_time() - saturation_time_ >= kProtectionDuration) return std::nullopt;
+  if (get_queue_pressure() >= kMaxFullQueuePressure) return kLateReturningRate;
+  return std::max(kReturningShare * demand_.count_viewers(), kMinReturningRate);
 }
 
 bool OverloadManager::are_handshakes_excessive() const {
@@ -422,20 +450,21 @@ bool OverloadManager::needs_withdrawal() const {
 
 // Top renditions cost no more messages than others, so only bytes are worth a withdrawal.
 bool OverloadManager::needs_relay_withdrawal() const {
-  return triggers_.is_relaying_bytes() && get_queue_pressure() >= kSaturatedQueuePressure &&
-         triggers_.get_pressure(Trigger::kDeliveryCore) >= kSaturatedQueuePressure;
+  return triggers_.is_relaying_bytes() && get_queue_pressure() >= kRelayWithdrawPressure &&
+         triggers_.get_pressure(Trigger::kDeliveryCore) >= kRelayWithdrawPressure;
 }
 
-// With joins waiting, every dip of a measurement would otherwise admit a burst of them.
 void OverloadManager::update_peaks(Duration interval) {
-  const double fall = is_refusing_joins() ? kPeakFallPerSecond * to_seconds(interval) : 1;
-  const bool has_changed = context_.get_time() - ladder_.get_change_time() < kSettleDuration;
-  held_utilization_ =
-      std::max(triggers_.get_utilization(), has_changed ? 0 : held_utilization_ - fall);
-  held_queue_pressure_ = std::max(get_queue_pressure(), held_queue_pressure_ - fall);
-  if (get_queue_pressure() < kSaturatedQueuePressure && !context_.is_saturated()) {
-    unsaturated_time_ = context_.get_time();
-  }
+  const MonotonicTime now = context_.get_time();
+  if (now - std::ranges::max(refusal_times_) >= kEpisodeGap) episode_time_ = now;
+  const bool has_changed = now - ladder_.get_change_time() < kSettleDuration;
+  held_utilization_.add_sample(triggers_.get_utilization(), demand_.count_viewers(), interval,
+                               has_changed ? 0s : now - episode_time_);
+  held_queue_pressure_.add_sample(get_queue_pressure(), demand_.count_viewers(), interval,
+                                  has_changed ? 0s : now - episode_time_);
+  if (get_queue_pressure() < kLateQueuePressure && !context_.is_saturated())
+    unsaturated_time_ = now;
+  if (now - unsaturated_time_ >= kMaxSaturationDuration) saturation_time_ = now;
 }
 
 void OverloadManager::update_withdrawals() {
@@ -447,7 +476,7 @@ void OverloadManager::update_withdrawals() {
   }
   // The capacity for a refused join comes from lower ranks at once, if they have any.
   for (int rank = kPriorityCount - 1; rank > 0; --rank) {
-    if (is_refusing_joins(rank) &&
+    if (is_refusing_joins(rank) && is_loaded() &&
         (triggers_.get_utilization() >= kBusyUtilization ||
          get_queue_pressure() >= get_busy_queue_pressure()) &&
         demand_.get_lowest_share(rank - 1, kRequestOverheadBps) < kMaxRelievedShare &&

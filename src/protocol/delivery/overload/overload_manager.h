@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string_view>
 #include <utility>
 
@@ -11,6 +12,7 @@
 #include "delivery/overload/demand_meter.h"
 #include "delivery/overload/handshake_limiter.h"
 #include "delivery/overload/load_triggers.h"
+#include "delivery/overload/peak_hold.h"
 #include "delivery/overload/relay_withdrawals.h"
 #include "delivery/overload/retry_schedule.h"
 #include "delivery/overload/withdrawal_ladder.h"
@@ -43,7 +45,8 @@ class OverloadManager {
     double handshake_limit = 0;
     bool is_short_of_cpu = false;
     bool deflects_viewers = false;
-    bool refuses_new_viewers = false;
+    std::optional<double> returning_viewer_limit;
+    bool delays_refusals = true;
   };
 
   explicit OverloadManager(Context& context);
@@ -75,6 +78,9 @@ class OverloadManager {
   // rewind is refused, a small share of the capacity remains for it.
   [[nodiscard]] bool admit_rewind(const pb::ChannelConfig& config, std::uint64_t size);
   [[nodiscard]] bool is_refusing_rewind(const pb::ChannelConfig& config) const;
+  // False while queues delay refusals anyway. A client whose timeout comes first gets no
+  // Retry-After, and returns at once.
+  [[nodiscard]] bool may_delay_refusals() const;
   // Counts `count` joins that the viewer threads have refused, and schedules their retries.
   void record_refusals(std::uint32_t count, bool is_secure);
   // Returns Retry-After for a refused join, and counts it.
@@ -113,6 +119,9 @@ class OverloadManager {
   [[nodiscard]] double get_busy_queue_pressure() const;
 
   [[nodiscard]] bool has_capacity(Bound bound, int rank, bool is_carried = true) const;
+  // False if only a burst of joins can be why one is refused.
+  [[nodiscard]] bool is_loaded() const;
+  [[nodiscard]] std::optional<double> get_returning_viewer_limit() const;
   [[nodiscard]] bool are_handshakes_excessive() const;
   [[nodiscard]] bool is_short_of_cpu() const;
   [[nodiscard]] bool is_short_of_rewind_capacity() const;
@@ -140,7 +149,7 @@ class OverloadManager {
   RetrySchedule retry_schedule_;
   CpuLimiter cpu_limiter_;
   HandshakeLimiter handshake_limiter_;
-  TokenBucket remote_requests_{/*capacity=*/32, /*tokens_per_second=*/8};
+  TokenBucket remote_requests_{/*capacity=*/32, /*tokens_per_second=*/4};
   std::uint64_t viewer_connection_count_ = 0;
   std::size_t stream_count_ = 0;
   // What the admitted viewers may reach at their lowest renditions.
@@ -155,10 +164,11 @@ class OverloadManager {
   // Of the last join at BOUND_CAPACITY, by rank.
   std::array<MonotonicTime, kPriorityCount> refusal_times_{kDistantPast, kDistantPast,
                                                            kDistantPast};
-  // The recent peaks, which fall slowly while joins are refused.
-  double held_utilization_ = 0;
-  double held_queue_pressure_ = 0;
+  MonotonicTime episode_time_;  // Of the last sample before the present series of refusals.
+  PeakHold held_utilization_;
+  PeakHold held_queue_pressure_;
   MonotonicTime unsaturated_time_ = kDistantPast;  // Of the last sample without a full queue.
+  MonotonicTime saturation_time_ = kDistantPast;   // When one had last lasted.
   MonotonicTime stream_refusal_time_ = kDistantPast;
   MonotonicTime busy_time_ = kDistantPast;  // Of the last change, refusal or high pressure.
   MonotonicTime next_rewind_time_ = kDistantPast;

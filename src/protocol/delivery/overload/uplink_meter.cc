@@ -109,7 +109,7 @@ void UplinkMeter::measure_uplink(EgressLimiter::Sample& sample) {
   const LinkMinimum& links = remote_links.link_count >= 2 ? remote_links : all_links;
   if (links.link_count < 2) return;
   sample.uplink_delay = links.delay;
-  sample.loss_ratio = links.loss_ratio;
+  sample.loss_ratio = loss_ratio_ = links.loss_ratio;
 }
 
 }  // namespace vmesh::delivery

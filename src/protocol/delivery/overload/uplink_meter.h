@@ -19,6 +19,9 @@ class UplinkMeter {
 
   [[nodiscard]] const EgressLimiter& get_estimate() const { return egress_limiter_; }
 
+  // The lowest of the links at their last measurement.
+  [[nodiscard]] double get_loss_ratio() const { return loss_ratio_; }
+
  private:
   struct Peer {
     Duration round_trip{};  // At the last sample.
@@ -35,6 +38,7 @@ class UplinkMeter {
   Context& context_;
   EgressLimiter egress_limiter_;
   std::map<NodeId, Peer> peers_;
+  double loss_ratio_ = 0;
   MonotonicTime backlog_time_ = kDistantPast;  // Of the last sample with viewers' bytes waiting.
   Timer probe_timer_{context_.get_timers(), [this] { send_probes(); }};
 };
