@@ -277,6 +277,33 @@ TEST(ReadBarrierTest, SpacesBarriersWhileTheUplinkIsCongested) {
   EXPECT_EQ(network.wait_for_response(request_id).status, 200);
 }
 
+TEST(ReadBarrierTest, SendsFewerBarriersBehindAQueueThatNoLinkOfTheEdgeShows) {
+  TestNetwork network(4, 3);
+  network.save_segments();
+  std::map<NodeId, int> counts;
+  count_barriers(network, counts);
+  const auto poll_edge = [&] {
+    RequestId request_id = 0;
+    for (int index = 0; index < 1000; ++index) {
+      if (index == 500) counts.clear();
+      request_id = network.start_request("c3-n2", ViewerRequest::Kind::kPlaylist);
+      network.run_for(10ms);
+    }
+    const std::map<NodeId, int> result = counts;
+    EXPECT_EQ(network.wait_for_response(request_id).status, 200);
+    return result;
+  };
+  std::map<NodeId, int> healthy_counts = poll_edge();
+  for (const NodeId& replica : network.config.membership().replicas()) {
+    network.added_delays[replica] = 600ms;
+  }
+  std::map<NodeId, int> slow_counts = poll_edge();
+  for (const char* node_id : {"c3-n2", "c3-n0"}) {
+    EXPECT_LT(slow_counts[node_id], healthy_counts[node_id] / 2) << node_id;
+  }
+  EXPECT_EQ(slow_counts["c3-n1"], 0);
+}
+
 TEST(ReadBarrierTest, StalledRenditionDelaysNeitherAnotherNorAJoin) {
   TestNetwork network(4, 3);
   network.save_segments();

@@ -9,17 +9,20 @@ namespace vmesh::delivery {
 namespace {
 
 constexpr Duration kPacingInterval = 20ms;
-// Under load. Three tiers must still fit into ReadBarrier::kTimeout.
+// Barriers that take longer than this are spaced by half of the excess, so that about two are
+// outstanding. Three tiers of the longest interval must still fit into ReadBarrier::kTimeout.
+constexpr Duration kUnloadedDuration = 100ms;
 constexpr Duration kMaxPacingInterval = 400ms;
 // Polling viewers get the pacing interval for about a second, and then this rate.
-constexpr double kViewerBarrierBurstCount = 50;
+constexpr double kBarrierBurstCount = 50;
 constexpr double kViewerBarriersPerSecond = 10;
+constexpr double kPeerBarriersPerSecond = 25;  // Likewise, for those of peers.
 // Routine polls arrive in batches, from several threads.
 constexpr Duration kGatherDelay = 2ms;
 constexpr Duration kGatherSlack = 1ms;
 // A barrier is overdue after twice the mean duration, within these bounds.
 constexpr Duration kMinOverdueDelay = 100ms;
-constexpr Duration kMaxOverdueDelay = 400ms;
+constexpr Duration kMaxOverdueDelay = 1500ms;
 constexpr Duration kRetryInterval = 250ms;
 // The delays of an early barrier after the last segment. Any segment may be short, so they are only
 // long enough for one barrier to serve a ladder's reloads, and those of the levels below.
@@ -38,7 +41,8 @@ ReadBarrier::ReadBarrier(Context& context, UpdateTimer& timer, Upstream& upstrea
       timer_(timer),
       upstream_(upstream),
       renditions_(log_count),
-      viewer_barriers_(kViewerBarrierBurstCount, kViewerBarriersPerSecond) {}
+      viewer_barriers_(kBarrierBurstCount, kViewerBarriersPerSecond),
+peer_barriers_(kBarrierBurstCount, kPeerBarriersPerSecond) {}
 
 ReadBarrier::Ticket ReadBarrier::issue_ticket(LogNumber number, Requester requester,
                                               bool is_routine) {
@@ -106,9 +110,9 @@ void ReadBarrier::handle_reply(const NodeId& source, const pb::Message& message,
     renditions_[number].confirmed_number = barrier->number;
     renditions_[number].confirmed_floor = barrier->retention_floors[number];
   }
-  if (!barrier->is_early) {
-    const Duration duration = std::min(context_.get_time() - barrier->start_time, kMaxOverdueDelay);
-    mean_duration_ += (duration - mean_duration_) / 4;
+  // Later confirmations have waited for a commit.
+  if (!std::exchange(barrier->is_answered, true) && !barrier->is_early) {
+    mean_duration_ += (context_.get_time() - barrier->start_time - mean_duration_) / 4;
   }
   changed_mask_ |= confirmed_mask;
   remove_renditions(confirmed_mask, barrier->number);
@@ -146,16 +150,16 @@ void ReadBarrier::send_due_requests(bool has_new_source) {
       urgent_mask |= bit;
     }
   }
-  const Duration retry_interval = apply_backoff(kRetryInterval);
+  const Duration retry_interval = std::max(apply_backoff(kRetryInterval), mean_duration_);
   const bool is_repeat_due =
       unrepeated_mask != 0 || ((overdue_mask & waiting_mask) != 0 &&
                                (has_new_source || timer_.is_due(repeat_time_ + retry_interval)));
   if (!is_repeat_due && !is_start_due(urgent_mask, early_mask)) return;
-  const bool is_overdue = is_repeat_due || (overdue_mask & waiting_mask) != 0;
-  start_barrier(urgent_mask | early_mask | unrepeated_mask | (overdue_mask & waiting_mask),
-                waiting_mask, is_overdue);
+  start_barrier(urgent_mask | early_mask | (is_repeat_due ? unrepeated_mask | (overdue_mask & waiting_mask) : 0),
+                waiting_mask, is_repeat_due);
   // The barrier has changed the deadlines.
-  std::ignore = timer_.is_due(is_overdue ? now + retry_interval : barriers_.back().overdue_time);
+  std::ignore = timer_.is_due(barriers_.back().overdue_time);
+  if (is_repeat_due) std::ignore = timer_.is_due(now + retry_interval);
 }
 
 LogMask ReadBarrier::add_vote(Barrier& barrier, const NodeId& source, const pb::Message& message,
@@ -192,6 +196,17 @@ void ReadBarrier::remove_renditions(LogMask mask, Ticket last_number) {
   }
 }
 
+// No link's estimate shows the queues further up the tree, but the barriers' own durations do.
+// A takeover stalls only its own rendition, so the fastest of `mask` counts.
+Duration ReadBarrier::estimate_duration(LogMask mask) const {
+  for (const Barrier& barrier : barriers_) {
+    if (barrier.is_early) continue;
+    mask &= ~barrier.mask;
+    if (mask == 0) return std::max(mean_duration_, start_time_ - barrier.start_time);
+  }
+  return mean_duration_;
+}
+
 // The link repairs a loss by itself, so a repetition under load would only add to the queues.
 Duration ReadBarrier::apply_backoff(Duration delay) const {
   return std::max(delay * upstream_.get_backoff_factor(), delay + 3 * upstream_.get_load_delay());
@@ -199,10 +214,15 @@ Duration ReadBarrier::apply_backoff(Duration delay) const {
 
 bool ReadBarrier::is_start_due(LogMask urgent_mask, LogMask early_mask) {
   if ((urgent_mask | early_mask) == 0) return false;
-  MonotonicTime time =
-      start_time_ + std::max(kPacingInterval * upstream_.get_backoff_factor(),
-                             std::min(upstream_.get_load_delay() / 2, kMaxPacingInterval));
-  if (urgent_mask != 0 && has_peer_ticket_) return timer_.is_due(time);
+  const Duration load_delay =
+      std::max(upstream_.get_load_delay(), estimate_duration(urgent_mask | early_mask) - kUnloadedDuration);
+  MonotonicTime time = start_time_ + std::max(kPacingInterval * upstream_.get_backoff_factor(),
+                                              std::min(load_delay / 2, kMaxPacingInterval));
+  if (urgent_mask != 0 && has_peer_ticket_) {
+    if (!timer_.is_due(std::max(time, peer_barriers_.get_refill_time()))) return false;
+    peer_barriers_.remove_tokens(1, context_.get_time());
+    return true;
+  }
   time = std::max(time, viewer_barriers_.get_refill_time());
   // Without an early ticket, an abandoned one is left.
   if (urgent_mask == 0 && early_start_time_ == MonotonicTime::max()) return false;

@@ -85,6 +85,7 @@ class ReadBarrier {
     LogMask mask = 0;  // Yet to be confirmed.
     bool is_early = false;
     bool is_repeated = false;
+    bool is_answered = false;  // Some rendition is confirmed.
     MonotonicTime start_time;
     MonotonicTime overdue_time;
     std::vector<Sequence> retention_floors;  // By log number.
@@ -96,6 +97,7 @@ class ReadBarrier {
   LogMask add_vote(Barrier& barrier, const NodeId& source, const pb::Message& message,
                    LogMask mask) const;
   void remove_renditions(LogMask mask, Ticket last_number);
+  [[nodiscard]] Duration estimate_duration(LogMask mask) const;
   [[nodiscard]] Duration apply_backoff(Duration delay) const;
   [[nodiscard]] bool is_start_due(LogMask urgent_mask, LogMask early_mask);
   void start_barrier(LogMask mask, LogMask waiting_mask, bool is_overdue);
@@ -110,6 +112,7 @@ class ReadBarrier {
   Ticket started_number_ = 0;
   LogMask changed_mask_ = 0;
   TokenBucket viewer_barriers_;
+  TokenBucket peer_barriers_;
   bool has_peer_ticket_ = false;                            // Since the last start.
   bool is_routine_ = true;                                  // Of every pursued ticket since then.
   MonotonicTime first_ticket_time_ = MonotonicTime::max();  // Likewise.

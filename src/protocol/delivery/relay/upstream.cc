@@ -1,6 +1,7 @@
 #include "delivery/relay/upstream.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 #include "core/channel.h"
 #include "delivery/relay/messages.h"
@@ -42,6 +43,11 @@ constexpr Duration kDemotionDuration = 6s;
 constexpr Duration kFeederRetryInterval = 10s;
 
 bool has_role(const Upstream::Link& link, Source::Role role) { return link.source.role == role; }
+
+// Probes at shorter intervals would add to the queues that delay the link.
+Duration get_probe_spacing(const LinkEstimate& link) {
+  return 2 * std::max(link.round_trip, link.get_load_delay());
+}
 
 // Smaller changes travel with the next barrier or renewal.
 bool is_large_change(std::uint32_t left, std::uint32_t right) {
@@ -182,7 +188,7 @@ void Upstream::probe_link(std::uint64_t token) {
   link.is_probe_requested |=
       link.is_enabled && !link.unanswered_since && !link.retry_time &&
       timer_.is_due(link.probe_time + kProbeInterval * backoff_factor_) &&
-      timer_.is_due(link.probe_time + 2 * context_.get_link(link.source.node_id).get_load_delay());
+      timer_.is_due(link.probe_time + get_probe_spacing(context_.get_link(link.source.node_id)));
 }
 
 void Upstream::send_barrier(const Link& link, pb::BarrierRequest request) {
@@ -250,18 +256,25 @@ void Upstream::record_progress(Link& link, const pb::RenditionNotice& notice) {
   }
 }
 
+// One relay suffices, but a root needs two replicas, of which one may be in its own cabinet.
 void Upstream::update_backoff() {
-  backoff_factor_ = kMaxBackoffFactor;
-  load_delay_ = links_.empty() ? Duration() : kMaxRetryInterval;
   const bool has_regular_link = std::ranges::any_of(
       links_, [](const Link& link) { return has_role(link, Source::Role::kRegular); });
+  boost::container::small_vector<Duration, 8> timeouts;
+  boost::container::small_vector<Duration, 8> load_delays;
+  std::size_t rank = 0;
   for (const Link& link : links_) {
     if (has_regular_link && !has_role(link, Source::Role::kRegular)) continue;
     const LinkEstimate estimate = context_.get_link(link.source.node_id);
-    backoff_factor_ =
-        std::min(backoff_factor_, static_cast<int>(get_reply_timeout(estimate) / kMinReplyTimeout));
-    load_delay_ = std::min(load_delay_, estimate.get_load_delay());
+    if (has_regular_link && link.source.is_origin && !timeouts.empty()) rank = 1;
+    timeouts.push_back(get_reply_timeout(estimate));
+    load_delays.push_back(estimate.get_load_delay());
   }
+  if (timeouts.empty()) return;
+  std::ranges::sort(timeouts);
+  std::ranges::sort(load_delays);
+  backoff_factor_ = std::min(kMaxBackoffFactor, static_cast<int>(timeouts[rank] / kMinReplyTimeout));
+  load_delay_ = std::min(kMaxRetryInterval, load_delays[rank]);
 }
 
 void Upstream::update_health(Link& link) {
@@ -408,7 +421,7 @@ bool Upstream::is_probe_due(const Link& link) {
         std::max(kRetryInterval * backoff_factor_, std::min(age / 2, kMaxSilenceRetryInterval));
     return timer_.is_due(link.probe_time +
                          std::max(std::min(interval, kMaxRetryInterval),
-                                  2 * context_.get_link(link.source.node_id).get_load_delay()));
+                                  get_probe_spacing(context_.get_link(link.source.node_id))));
   }
   return link.demand.notice_mask != 0 &&
          timer_.is_due(std::max(link.probe_time + kIdleProbeInterval,
