@@ -96,7 +96,6 @@ Scenario draw_scenario(Random& random, Topology topology) {
   scenario.region_count = tree_random.draw_index(3);
   // A first relay then has no room for a node that is not its child.
   if (is_chaos) settings.max_channel_peer_count = tree_random.draw_element<std::size_t>({48, 128});
-  scenario.first_priority_index = tree_random.draw_index(3);
   if (scenario.profile != Profile::kSmallDisks && tree_random.draw_bool(0.25)) {
     scenario.transcode_min_viewers = tree_random.draw_bool(0.3) ? 1 : RaidAudience::kMinViewerCount;
   }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -67,7 +66,6 @@ struct Scenario {
   bool low_latency = false;
   bool has_signed_channels = false;
   double node_cores = 4;
-  std::optional<std::size_t> first_priority_index;  // If set, the channels take them in turn.
   // If not 0, the last channel is transcoded on demand, from this many viewers.
   std::uint32_t transcode_min_viewers = 0;
   std::size_t frame_padding_bytes = 0;

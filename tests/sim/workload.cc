@@ -11,7 +11,6 @@
 namespace vmesh::sim {
 namespace {
 
-constexpr std::array kPriorities = {"normal", "high", "low"};
 constexpr Duration kCreationTimeout = 20s;
 constexpr Duration kCheckInterval = 50ms;
 constexpr Duration kRandomRequestInterval = 150ms;
@@ -74,9 +73,6 @@ void Workload::create_channels() {
     const std::uint32_t min_viewer_count =
         index + 1 == scenario.topology.channel_count ? scenario.transcode_min_viewers : 0;
     nlohmann::json body = nlohmann::json::parse(format_channel_request(name, scenario));
-    if (const auto first_index = scenario.first_priority_index) {
-      body["priority"] = kPriorities.at((*first_index + index) % kPriorities.size());
-    }
     if (min_viewer_count != 0) {
       body.update({{"transcoding", "on_demand"}, {"transcode_min_viewers", min_viewer_count}});
     }

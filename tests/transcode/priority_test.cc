@@ -182,6 +182,42 @@ TEST_F(PriorityTest, OverloadedMatchMovesToAStandbyThatRunsALowerPriority) {
   EXPECT_EQ(describe_primary("creator"), "y paused");
 }
 
+TEST_F(PriorityTest, PausedRenditionsMoveOnlyAsFarAsAStandbyCanRunThem) {
+  start_nodes(2.4, 1.4);
+  isolated_nodes = {"y"};
+  const std::vector<std::string> names = {"first", "second", "third"};
+  for (const std::string& name : names) {
+    ASSERT_EQ(start_broadcast(name, pb::PRIORITY_NORMAL, {"x", "y"}), "READY");
+  }
+  run_for(5s);
+  isolated_nodes.clear();
+  run_for(30s);
+  std::multiset<std::string> primaries;
+  for (const std::string& name : names) primaries.insert(describe_primary(name));
+  EXPECT_THAT(primaries, testing::ElementsAre("x paused", "x paused", "y"));
+}
+
+TEST_F(PriorityTest, BacklogsOfEndedBroadcastsRunOnlyAsFarAsTheyFit) {
+  start_nodes(3.8);
+  ASSERT_EQ(start_broadcast("match", pb::PRIORITY_HIGH), "READY");
+  const std::vector<std::string> names = {"first", "second", "third", "fourth"};
+  for (const std::string& name : names) {
+    ASSERT_EQ(start_broadcast(name, pb::PRIORITY_LOW), "READY");
+  }
+  run_for(4s);
+  nodes["x"].frame_cost = 10ms;
+  for (const std::string& name : names) end_broadcast(name);
+  std::size_t max_encoder_count = 0;
+  for (int count = 0; count < 100; ++count) {
+    run_for(100ms);
+    std::set<EncoderId> encoder_ids;
+    for (const ScriptedJob& job : nodes["x"].encoder_jobs) encoder_ids.insert(job.encoder_id);
+    if (count > kFps) max_encoder_count = std::max(max_encoder_count, encoder_ids.size());
+  }
+  EXPECT_LE(max_encoder_count, 4);  // The match's two, and two of one core each.
+  for (const std::string& name : names) EXPECT_EQ(describe_primary(name), "none");
+}
+
 TEST_F(PriorityTest, TakeoverAvoidsAStandbyWithoutSpareCores) {
   start_nodes(4, 1.6);
   ASSERT_EQ(start_broadcast("moved", pb::PRIORITY_NORMAL, {"x", "y", "z"}), "READY");

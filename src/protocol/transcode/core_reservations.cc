@@ -22,18 +22,12 @@ double get_safe_utilization(const Directory& directory) {
   return std::max(kMinAdmissionUtilization, kMaxUtilization * (count - 1) / count);
 }
 
-double compute_cores(const Transcoder& transcoder, std::uint32_t fps) {
-  return to_seconds(
-             std::chrono::microseconds(transcoder.get_rendition_config().cpu_us_per_frame())) *
-         fps;
-}
-
 }  // namespace
 
 void CoreReservations::handle_request(const NodeId& replica, LogId log_id,
                                       const pb::ReservationRequest& request) {
   remove_expired();
-  const double cores = compute_cores(transcoders_.at(log_id), request.fps());
+  const double cores = transcoders_.at(log_id).estimate_cores(request.fps());
   const auto reservation = reservations_.find(log_id);
   const bool is_accepted =
       (reservation != reservations_.end() && !reservation->second.is_takeover) ||
@@ -46,7 +40,7 @@ void CoreReservations::handle_request(const NodeId& replica, LogId log_id,
 
 void CoreReservations::handle_expiry_notice(LogId log_id) {
   const Transcoder& transcoder = transcoders_.at(log_id);
-  const double cores = compute_cores(transcoder, transcoder.get_checkpoint_fps());
+  const double cores = transcoder.estimate_cores();
   if (cores == 0 || transcoder.find_primary() != nullptr) return;
   remove_expired();
   // A standby encodes nothing, so it does not know what other processes leave of its CPUs.

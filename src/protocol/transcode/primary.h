@@ -79,6 +79,11 @@ class Primary {
   [[nodiscard]] bool needs_cores() const;
   // False if it may have yet to learn its frame rate.
   [[nodiscard]] bool has_known_load() const { return is_following(); }
+  // True if it is running, and has yet to reach the last committed frame.
+  [[nodiscard]] bool is_catching_up() const {
+    return is_running() && (encoded_.paused() || get_backlog() > Duration::zero());
+  }
+  [[nodiscard]] std::uint32_t get_fps() const { return input_.get_fps(); }
   // True if it is not running for lack of viewers.
   [[nodiscard]] bool is_idle() const { return !is_running() && !needs_cores() && !has_failed(); }
   // False while the primary lags or backfills, or its broadcast ends.

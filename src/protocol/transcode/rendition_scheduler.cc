@@ -44,6 +44,15 @@ bool is_sheddable(const Transcoder& transcoder) {
          primary->is_on_air() && transcoder.is_pausable();
 }
 
+// Requires two primaries.
+bool displaces(const Transcoder& transcoder, const Transcoder& other) {
+  if (other.get_priority_rank() != transcoder.get_priority_rank()) {
+    return other.get_priority_rank() < transcoder.get_priority_rank();
+  }
+  return is_displaced(other.get_log_id().number, other.find_primary()->get_audience(),
+                      transcoder.get_log_id().number, transcoder.find_primary()->get_audience());
+}
+
 }  // namespace
 
 RenditionScheduler::RenditionScheduler(Context& context, Transcoders& transcoders)
@@ -63,16 +72,33 @@ bool RenditionScheduler::is_overloaded() const {
 pb::CoreOffer RenditionScheduler::create_offer(LogId log_id) const {
   const Transcoder& requester = transcoders_.at(log_id);
   const int priority_rank = requester.get_priority_rank();
-  const double spare_cores = capacity_.get_admission_limit() - get_load();
-  pb::CoreOffer offer;
-  if (was_log_overloaded(kRecoveryDuration) ||
-      get_log_delay(context_) > context_.get_settings().heartbeat_interval ||
-      (priority_rank < waiting_priority_rank_ && requester.is_pausable())) {
-    offer.set_spare_cores(std::min(spare_cores, 0.0));
-    return offer;
+  // The node's own paused renditions go first, also those that have just arrived. Otherwise they
+  // would circulate among full nodes.
+  int waiting_rank = -1;
+  for (const auto& [other_id, other] : transcoders_) {
+    const Primary* primary = other.find_primary();
+    if (requester.is_pausable() && primary != nullptr && primary->needs_cores() &&
+        !exceeds_node(*primary)) {
+      waiting_rank = std::max(waiting_rank, other.get_priority_rank());
+    }
   }
-  offer.set_spare_cores(spare_cores);
-  offer.set_preemptible_cores(get_preemptible_load(priority_rank));
+  const bool is_closed = was_log_overloaded(kRecoveryDuration) ||
+                         get_log_delay(context_) > context_.get_settings().heartbeat_interval ||
+                         priority_rank < waiting_rank;
+  // A request includes a margin. Without it, the rendition must fit as one that resumes does.
+  const double limit = capacity_.get_admission_limit();
+  const double margin =
+      requester.estimate_cores() * (1 / EncoderCapacity::kMeasuredUtilization - 1);
+  const double spare_cores =
+      (margin == 0 ? limit : std::min(limit, kResumeUtilization * limit + margin)) - get_load();
+  pb::CoreOffer offer;
+  offer.set_spare_cores(is_closed || priority_rank == waiting_rank ? std::min(spare_cores, 0.0)
+                                                                   : spare_cores);
+  if (is_closed) return offer;
+  // The lowest rendition displaces any that can pause.
+  offer.set_preemptible_cores(
+      get_preemptible_load(requester.is_pausable() ? priority_rank : kPriorityCount));
+  if (!requester.is_pausable()) return offer;
   for (const Transcoder* transcoder : rank_primaries()) {
     if (!is_sheddable(*transcoder) || !is_settled(*transcoder) ||
         transcoder->get_priority_rank() != priority_rank) {
@@ -101,6 +127,10 @@ double RenditionScheduler::get_preemptible_load(int priority_rank) const {
     }
   }
   return cores;
+}
+
+bool RenditionScheduler::exceeds_node(const Primary& primary) const {
+  return primary.get_load() > kResumeUtilization * context_.get_settings().self.cores();
 }
 
 bool RenditionScheduler::is_settled(const Transcoder& transcoder) const {
@@ -135,6 +165,7 @@ void RenditionScheduler::take_sample() {
   if (context_.is_log_overloaded()) shed_log_load();
   shed_encoder_load();
   restore_load();
+  finish_sessions();
   update_broadcast_refusal();
   const bool is_urgent =
       was_log_overloaded(kRecoveryDuration) || get_load() > capacity_.get_cores() ||
@@ -199,13 +230,26 @@ void RenditionScheduler::pause_rendition(Transcoder& transcoder, const std::stri
                    .detail = cause});
 }
 
+double RenditionScheduler::get_displaceable_load(const Transcoder& transcoder) const {
+  double cores = 0;
+  for (const auto& [log_id, other] : transcoders_) {
+    if (is_sheddable(other) && is_settled(other) && displaces(transcoder, other)) {
+      cores += other.get_load();
+    }
+  }
+  return cores;
+}
+
 void RenditionScheduler::preempt_renditions(const Transcoder& transcoder, double cores) {
+  // Freeing every core is a matter of priority alone.
+  const bool frees_all = cores == std::numeric_limits<double>::infinity();
   for (Transcoder* other : rank_primaries()) {
-    if (cores <= 0 || other->get_priority_rank() >= transcoder.get_priority_rank()) return;
-    if (!is_sheddable(*other) || other->get_load() == 0) continue;
+    const bool has_lower_priority = other->get_priority_rank() < transcoder.get_priority_rank();
+    if (cores <= 0 || (frees_all && !has_lower_priority)) return;
+    if (!is_sheddable(*other) || other->get_load() == 0 || !displaces(transcoder, *other)) continue;
     cores -= other->get_load();
-    pause_rendition(*other, fmt::format("channel={} has a higher priority",
-                                        transcoder.get_channel_config().name()));
+    pause_rendition(*other, fmt::format("channel={} has {}", transcoder.get_channel_config().name(),
+                                        has_lower_priority ? "a higher priority" : "more viewers"));
   }
 }
 
@@ -224,6 +268,7 @@ void RenditionScheduler::shed_encoder_load() {
   const Duration min_backlog =
       is_late_for_delivery(context_) ? kDeliveryPauseBacklog : kPauseBacklog;
   const std::vector<Transcoder*> ranking = rank_primaries();
+  bool has_kept_pausable = false;
   for (Transcoder* transcoder : ranking) {
     const Primary& primary = *transcoder->find_primary();
     if (!primary.is_running() || primary.get_required_cores() == 0) continue;
@@ -235,11 +280,14 @@ void RenditionScheduler::shed_encoder_load() {
       }
     }
     if (!is_settled(*transcoder) || load - unsettled_load <= capacity_.get_cores()) continue;
+    // The lowest rendition moves only once nothing else is left to shed.
+    if (!transcoder->is_pausable() && has_kept_pausable) return;
     const double cores = primary.get_load();
     if (!primary.is_pausing() && !request_handover(*transcoder)) {
       if (!transcoder->is_pausable() ||
           (load - unsettled_load <= context_.get_settings().self.cores() &&
            capacity_.get_max_backlog() < min_backlog)) {
+        has_kept_pausable |= transcoder->is_pausable();
         continue;
       }
       pause_rendition(*transcoder,
@@ -255,17 +303,18 @@ void RenditionScheduler::restore_load() {
   bool may_resume =
       !was_log_overloaded(kMaxResumeDelay) ||
       (!context_.is_log_overloaded() && get_log_delay(context_) <= kMaxProcessingDelay);
-  waiting_priority_rank_ = 0;
+  int waiting_rank = 0;  // The highest of the renditions that do not fit.
   const std::vector<Transcoder*> ranking = rank_primaries();
   for (Transcoder* transcoder : boost::adaptors::reverse(ranking)) {
     Primary& primary = *transcoder->find_primary();
     // A paused successor has yet to learn its load.
     if (!primary.needs_cores() || (!primary.has_known_load() && !is_settled(*transcoder))) continue;
+    if (transcoder->is_pausable() && !primary.is_on_air()) continue;
     const int priority_rank = transcoder->get_priority_rank();
     const double excess_cores =
         get_load() + primary.get_load() - kResumeUtilization * capacity_.get_admission_limit();
-    const bool fits = excess_cores <= get_preemptible_load(priority_rank) &&
-                      (priority_rank >= waiting_priority_rank_ || primary.get_load() == 0);
+    const bool fits = excess_cores <= get_displaceable_load(*transcoder) &&
+                      (priority_rank >= waiting_rank || primary.get_load() == 0);
     if (!transcoder->is_pausable() || (fits && may_resume)) {
       if (transcoder->is_pausable()) {
         preempt_renditions(*transcoder, excess_cores);
@@ -280,10 +329,32 @@ void RenditionScheduler::restore_load() {
     }
     if (fits) continue;
     if (!context_.is_log_overloaded() && is_settled(*transcoder)) request_handover(*transcoder);
-    // One that exceeds the whole node would keep the others paused for good.
-    if (primary.get_load() > kResumeUtilization * context_.get_settings().self.cores()) continue;
-    waiting_priority_rank_ = std::max(waiting_priority_rank_, priority_rank);
+    if (exceeds_node(primary)) continue;
+    waiting_rank = std::max(waiting_rank, priority_rank);
     preempt_renditions(*transcoder, std::numeric_limits<double>::infinity());
+  }
+}
+
+// A rendition that is off air encodes its backlog as fast as it can. Many at once would starve
+// those on air, so beyond the first they need the cores that they would have needed on air.
+void RenditionScheduler::finish_sessions() {
+  if (context_.is_log_overloaded()) return;
+  double finishing_cores = 0;
+  std::vector<Transcoder*> waiting;
+  for (Transcoder* transcoder : rank_primaries()) {
+    const Primary& primary = *transcoder->find_primary();
+    if (primary.is_on_air() || !transcoder->is_pausable()) continue;
+    if (primary.is_catching_up()) finishing_cores += transcoder->estimate_cores();
+    if (primary.needs_cores() && is_settled(*transcoder)) waiting.push_back(transcoder);
+  }
+  for (Transcoder* transcoder : boost::adaptors::reverse(waiting)) {
+    const double cores = transcoder->estimate_cores();
+    if (finishing_cores > 0 && get_load() + finishing_cores + cores >
+                                   kResumeUtilization * capacity_.get_admission_limit()) {
+      return;
+    }
+    transcoder->find_primary()->resume();
+    finishing_cores += cores;
   }
 }
 

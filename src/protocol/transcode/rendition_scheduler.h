@@ -33,6 +33,8 @@ class RenditionScheduler {
   [[nodiscard]] bool was_log_overloaded(Duration duration) const {
     return context_.get_time() - log_overload_time_ < duration;
   }
+  // True if the rendition never fits, and so must not keep others waiting.
+  [[nodiscard]] bool exceeds_node(const Primary& primary) const;
   // False until a new primary has had time to learn its backlog, frame rate and audience.
   [[nodiscard]] bool is_settled(const Transcoder& transcoder) const;
   // Returns the primaries in the order in which they are shed.
@@ -40,11 +42,14 @@ class RenditionScheduler {
   void take_sample();
   void assign_decoder_costs();
   void pause_rendition(Transcoder& transcoder, const std::string& cause);
-  // Pauses renditions with a lower priority than `transcoder` has, until they free `cores`.
+  // Of those that the primary of `transcoder` may pause in order to run.
+  [[nodiscard]] double get_displaceable_load(const Transcoder& transcoder) const;
+  // Pauses such renditions until they free `cores`. Infinity pauses all of a lower priority.
   void preempt_renditions(const Transcoder& transcoder, double cores);
   void shed_log_load();
   void shed_encoder_load();
   void restore_load();
+  void finish_sessions();
   void update_broadcast_refusal();
   // Returns true if a standby has been asked to take over.
   bool request_handover(Transcoder& transcoder);
@@ -58,8 +63,6 @@ class RenditionScheduler {
                         restore_load();
                         handle_takeover();
                       }};
-  // The highest priority of the renditions that wait for cores. Lower ones get none.
-  int waiting_priority_rank_ = 0;
   // When the log core was last overloaded, or late while the encoders starved.
   MonotonicTime log_overload_time_ = kDistantPast;
   MonotonicTime shedding_time_ = kDistantPast;  // When a rendition was last paused for that.

@@ -28,6 +28,7 @@ constexpr Duration kLastResortDelay = 400ms;
 constexpr Duration kPlannedMoveGain = 250ms;
 // Keeps renditions whose audience estimates fluctuate from displacing each other.
 constexpr std::uint64_t kMinAudienceRatio = 2;
+constexpr std::uint64_t kMinAudienceMargin = 10;
 
 // Returns the spare cores, and those of the renditions that the node would pause before one with
 // `log_number` and `audience`: all of a lower priority, and the much less watched of the same.
@@ -35,14 +36,19 @@ double get_available_cores(const pb::CoreOffer& offer, LogNumber log_number,
                            std::uint64_t audience) {
   double cores = offer.spare_cores() + offer.preemptible_cores();
   for (const pb::CoreOffer::Rendition& rendition : offer.pausable_renditions()) {
-    if (rendition.log_number() > log_number || kMinAudienceRatio * rendition.audience() >= audience)
-      break;
+    if (!is_displaced(rendition.log_number(), rendition.audience(), log_number, audience)) break;
     cores += rendition.cores();
   }
   return cores;
 }
 
 }  // namespace
+
+bool is_displaced(LogNumber number, std::uint64_t audience, LogNumber other_number,
+                  std::uint64_t other_audience) {
+  return number <= other_number &&
+         kMinAudienceRatio * audience + kMinAudienceMargin < other_audience;
+}
 
 Transcoder::Transcoder(Context& context, LogId log_id) : context_(context), log_id_(log_id) {
   candidate_.emplace(context_, log_id_);
@@ -62,6 +68,11 @@ int Transcoder::get_priority_rank() const {
 
 bool Transcoder::is_pausable() const {
   return log_id_.number != kSourceLog && log_id_.number + 1 != get_log_count(get_channel_config());
+}
+
+double Transcoder::estimate_cores(std::optional<std::uint32_t> fps) const {
+  return to_seconds(std::chrono::microseconds(get_rendition_config().cpu_us_per_frame())) *
+         fps.value_or(primary_ ? primary_->get_fps() : checkpoint_.fps());
 }
 
 void Transcoder::handle_message(const NodeId& source, pb::Message message,

@@ -9,6 +9,11 @@
 
 namespace vmesh::transcode {
 
+// True if a rendition gives its cores to another of the same priority, which is no higher on its
+// ladder and much more watched.
+[[nodiscard]] bool is_displaced(LogNumber number, std::uint64_t audience, LogNumber other_number,
+                                std::uint64_t other_audience);
+
 // A node's role in one rendition: a warm standby, which becomes the primary when the replicas wake
 // it, and a standby again when it loses the lease. No controller takes part.
 class Transcoder {
@@ -37,8 +42,8 @@ class Transcoder {
   [[nodiscard]] int get_priority_rank() const;
   // False for the source and the lowest rendition.
   [[nodiscard]] bool is_pausable() const;
-  // Of the last checkpoint that this node has received, or 0.
-  [[nodiscard]] std::uint32_t get_checkpoint_fps() const { return checkpoint_.fps(); }
+  // Returns what the encoder needs at `fps`, or else at the last known frame rate.
+  [[nodiscard]] double estimate_cores(std::optional<std::uint32_t> fps = {}) const;
   // Returns null on a standby.
   [[nodiscard]] Primary* find_primary() const { return primary_.get(); }
   [[nodiscard]] bool is_busy() const { return primary_ || candidate_->is_requesting(); }

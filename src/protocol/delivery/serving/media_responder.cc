@@ -347,7 +347,7 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
   }
   if (live_edge == nullptr || held.generation > live_edge->generation()) {
     if (!confirm_live_edge(held, stream)) return await_confirmation(held);
-    return live_edge != nullptr && is_next_name(*live_edge, held.generation)
+    return live_edge != nullptr && is_next_name(config, *live_edge, held.generation)
                ? create_shed(request)
                : create_not_found(request, "unknown_rendition");
   }

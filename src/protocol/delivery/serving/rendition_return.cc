@@ -39,14 +39,18 @@ std::optional<ViewerResponse> find_name_redirect(const ViewerRequest& request,
   return response;
 }
 
-bool is_next_name(const pb::LiveEdge& live_edge, std::uint32_t generation) {
-  return live_edge.paused() && generation == live_edge.generation() + 1;
+bool is_next_name(const pb::ChannelConfig& config, const pb::LiveEdge& live_edge,
+                  std::uint32_t generation) {
+  const bool may_be_listed =
+      live_edge.idleness() != pb::IDLENESS_NONE ||
+      (live_edge.paused() && config.transcoding() == pb::TRANSCODING_ON_DEMAND);
+  return may_be_listed && generation == live_edge.generation() + 1;
 }
 
 bool is_name_starting(const pb::ChannelConfig& config, const pb::LiveEdge& live_edge,
                       std::uint32_t generation) {
   if (live_edge.idleness() == pb::IDLENESS_ON_AIR) {
-    return is_next_name(live_edge, generation) ||
+    return is_next_name(config, live_edge, generation) ||
            (generation == live_edge.generation() && get_start_audience(config) == 1);
   }
   return generation == live_edge.generation() && live_edge.redirected_name_count() > 0 &&

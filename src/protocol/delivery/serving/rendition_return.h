@@ -25,7 +25,8 @@ inline constexpr Duration kRenditionStartTimeout = 4s;
                                                                std::uint32_t generation);
 
 // True if a join may have listed `generation` as the name under which an idle rendition starts.
-[[nodiscard]] bool is_next_name(const pb::LiveEdge& live_edge, std::uint32_t generation);
+[[nodiscard]] bool is_next_name(const pb::ChannelConfig& config, const pb::LiveEdge& live_edge,
+                                std::uint32_t generation);
 
 // True if a request for the name `generation` should wait, because that name or its successor is
 // about to get its first segment.

@@ -1,0 +1,39 @@
+# Shedding encoders by priority
+
+## Problem
+
+Each node shed by itself, and by audience. A match behind a CDN counts as one viewer, so it lost its 720p before a creator with three. Nothing bounded how many broadcasts started at once, and a takeover went to the first standby whatever its load.
+
+## Decision
+
+`RenditionScheduler` replaces `CpuGovernor`. It pauses the lowest `priority` first, and only for encoder load. The lowest rendition of a ladder stays. `CoreReservations` charges a rendition when its lease is granted, before it has used any CPU, and `BroadcastAdmission` refuses a broadcast whose lowest rendition has no reservation. The [module's README](../src/protocol/transcode/README.md) has the rules.
+
+Delivery threads run at nice +8 and encoders at +3, so viewers' load takes little CPU from an encoder.
+
+## Finding a busy standby
+
+A standby that encodes nothing has no measurement of its capacity.
+
+| Option | Result |
+| --- | --- |
+| Read `/proc/stat` | Rejected. It counts idle-class work that an encoder would preempt, and misses a cgroup quota |
+| Spin for 15 ms at the encoders' priority, and compare CPU time with wall time | Chosen. `takeover_overloads_standby` passes with its limits unchanged |
+
+## What failed
+
+`scenarios/overload_encoder_cpu.json`, one run each, on three cores of a machine at a load average of about 85:
+
+| Version | Lease moves outside the cabinet loss | Renditions return in |
+| --- | --- | --- |
+| Before | 59 | not measured |
+| A rendition displaces any with fewer viewers | 89 | 11.8 s |
+| A node also resumes its own paused renditions before it offers cores | 73 | 18.5 s |
+| Displacement at equal priority needs twice the viewers plus 10, and ended sessions wait for free cores | 2 | 8.5 s |
+
+Audiences of one to three viewers displaced each other in a cycle. In the third version, about 60 ended sessions also encoded their backlogs at once, and live renditions stalled for 5 to 7 s.
+
+## Limits
+
+- At equal priority a new broadcast's lowest rendition displaces the upper renditions of those on air. The scenario therefore admits 34 channels and refuses none, and peer packets reach 210% of the baseline, against a goal of 110%.
+- The two remaining moves are paused renditions that go to free cores after the load ends. The scenario counts them as violations of P24.
+- The controller does not move a rendition that needs more than 60% of a node's cores.
