@@ -20,6 +20,16 @@ A rendition larger than its source is not listed, and is idle by the same mechan
 
 In the scripted tests of `tests/transcode/on_demand_test.cc`, the first segment follows a join within 200 ms, and within 2 s when the primary fails at the join. The ladder runs within 6 s of the threshold. Encoders stop 60 to 75 s after the last viewer.
 
+With real processes, a 1080p30 RTMP input at 6 Mbit/s, the default ladder, and the whole cluster on three cores of a busy machine, the time from the first join to the first 360p segment was:
+
+| Input | Threshold | Seconds |
+| --- | --- | --- |
+| GOP of 60 frames | 1 | 1.06, 0.97, 0.89 |
+| GOP of 250 frames | 1 | 2.06, 1.49, 1.41 |
+| GOP of 250 frames | 6, so only 360p starts | 0.60 |
+
+The start decodes from the last keyframe, so its delay grows with the distance to it.
+
 ## Limits
 
 - A CDN counts as one viewer.

@@ -66,6 +66,7 @@ struct ScriptedNode {
   int trim_count = 0;
   std::map<SegmentKey, SegmentPointer> segments;  // Null stands for a corrupt file.
   std::map<EncoderId, std::string> encoder_states;
+  std::string last_encoder_name;
   std::deque<ScriptedJob> encoder_jobs;
   MonotonicTime job_start_time;                          // Of the first one.
   std::map<EncoderId, EncoderFinished> encoder_results;  // Not reported yet.
@@ -356,6 +357,7 @@ class ScriptedCluster {
             [&](DeleteSegment& deletion) { node.segments.erase(deletion.key); },
             [&](StartEncoder& start) {
               node.encoder_states[start.encoder_id] = start.parameters.state;
+              node.last_encoder_name = start.parameters.rendition;
             },
             [&](RunEncoder& run) { start_jobs(node, run); },
             [&](SendIngest& send) {

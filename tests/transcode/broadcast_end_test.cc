@@ -96,5 +96,14 @@ TEST_F(BroadcastEndTest, EachLaterBroadcastHasANewNameAndEarlierOnesStay) {
   EXPECT_EQ(fetch(Kind::kSegment, "source.2", 1).status, 404);
 }
 
+TEST_F(BroadcastEndTest, EncoderOfALaterBroadcastStartsUnderItsName) {
+  end_broadcast();
+  advance_time(10s);
+  send_hello("d", create_hello(2, 1));
+  advance_time(1s);
+  send_frames(20);
+  EXPECT_THAT(nodes["x"].last_encoder_name, EndsWith(".2"));
+}
+
 }  // namespace
 }  // namespace vmesh::test

@@ -87,7 +87,7 @@ std::string Primary::format_name() const {
   const pb::ChannelConfig& config = get_channel();
   return format_rendition_name(
       config, log_id_.number,
-      get_name_generation(config, log_id_.number, encoded_, get_last_merge(config).number()));
+      get_name_generation(config, log_id_.number, submitted_, get_last_merge(config).number()));
 }
 
 void Primary::read_from(LogIndex next_index) {

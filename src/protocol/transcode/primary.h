@@ -142,8 +142,9 @@ class Primary {
   [[nodiscard]] const pb::ChannelConfig& get_channel() const;
   [[nodiscard]] log::BatchSchedule get_schedule() const;
   [[nodiscard]] const pb::RenditionConfig& get_config() const;
-  [[nodiscard]] std::string format_name() const;  // As in URLs.
-  [[nodiscard]] Duration get_lag() const;         // See InputTracker.
+  // The URL name of the last submitted record: a broadcast's first frame changes it.
+  [[nodiscard]] std::string format_name() const;
+  [[nodiscard]] Duration get_lag() const;  // See InputTracker.
   [[nodiscard]] double get_cores(bool shares_decoder) const;
   void read_from(LogIndex next_index);
   void observe_frame_commit(LogIndex commit_index);
