@@ -125,7 +125,7 @@ TEST_F(OverloadActionsTest, TakesItsActionsInOrderAsAQueueGrowsAndThenRecovers) 
   run_for(10s);
   EXPECT_TRUE(manager.is_refusing_rewind(normal));
   EXPECT_TRUE(admit_join(normal));
-  request_wait = 50ms;
+  request_wait = 45ms;
   run_for(3s);
   EXPECT_FALSE(admit_join(normal));
   EXPECT_TRUE(manager.admit_channel(normal));
@@ -165,6 +165,26 @@ TEST_F(OverloadActionsTest, RefusesJoinsOnceEveryBurstKeepsPlayingViewersWaiting
   for (const Duration wait : {100ms, 100ms, 3000ms, 100ms, 100ms}) EXPECT_TRUE(run_segment(wait));
   run_segment(700ms);
   EXPECT_FALSE(run_segment(700ms));
+}
+
+TEST_F(OverloadActionsTest, RefusesJoinsForBarriersThatLoadDelaysButNotForLongPaths) {
+  RequestId request_id = 0;
+  const auto run_polls = [&](Duration delay, Duration duration) {
+    for (; duration > 0s; duration -= kInterval) {
+      const MonotonicTime now = context.get_time();
+      context.set_time(now - delay);
+      manager.record_request({.request_id = ++request_id, .kind = ViewerRequest::Kind::kPlaylist});
+      context.set_time(now);
+      manager.record_response({.request_id = request_id, .status = 200});
+      run_for(kInterval);
+    }
+    return admit_join(normal);
+  };
+  EXPECT_TRUE(run_polls(500ms, 30s));
+  request_wait = 5ms;
+  EXPECT_TRUE(run_polls(550ms, 30s));
+  EXPECT_FALSE(run_polls(900ms, 3s));
+  EXPECT_TRUE(run_polls(500ms, 10s));
 }
 
 TEST_F(OverloadActionsTest, IgnoresDipsOfAQueueWhileJoinsWaitButNotItsEnd) {

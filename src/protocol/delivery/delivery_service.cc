@@ -151,8 +151,10 @@ void DeliveryService::handle_tick() {
   streams_.run_updates();
 }
 
-void DeliveryService::mark_withdrawals(std::vector<Effect>& effects) const {
+void DeliveryService::handle_effects(std::vector<Effect>& effects) {
   for (Effect& effect : effects) {
+    if (const auto* response = std::get_if<ViewerResponse>(&effect))
+      overload_.record_response(*response);
     auto* send = std::get_if<SendMessage>(&effect);
     if (send == nullptr || !send->message.has_delivery()) continue;
     const pb::ChannelConfig* config =

@@ -40,8 +40,10 @@ class DeliveryService {
   // Call after the due timers, and about every second. Streams and subscriptions expire only then.
   void handle_tick();
 
-  // Sets DeliveryMessage.withdrawn_count in each message to a peer.
-  void mark_withdrawals(std::vector<Effect>& effects) const;
+  // Times the responses, and sets DeliveryMessage.withdrawn_count in each message to a peer.
+  void handle_effects(std::vector<Effect>& effects);
+  // Call before handle_request, if handle_effects gets the response.
+  void record_request(const ViewerRequest& request) { overload_.record_request(request); }
   // Sets egress_bps and viewer_connection_count.
   void fill_report(pb::NodeReport& report) const;
   // Returns the estimated viewers that this node's replica of `log_id` supplies.

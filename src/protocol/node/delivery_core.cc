@@ -51,6 +51,7 @@ class DeliveryCore::Services {
                    [&](PeerHandshakeStarted& start) { context_.record_handshake(start.peer); },
                    [&](ViewerRequest& request) {
                      client_time_ = now;
+                     delivery_.record_request(request);
                      delivery_.handle_request(request);
                    },
                    [&](ResourceSample& sample) {
@@ -96,7 +97,7 @@ class DeliveryCore::Services {
       handle_message(context_.get_node_id(), std::move(message));
     });
     delivery_.filter_responses(effects);
-    delivery_.mark_withdrawals(effects);
+    delivery_.handle_effects(effects);
     if (std::ranges::any_of(effects, is_channel_message)) port_monitor_.record_send();
     if (status_throttle_.try_acquire(context_.get_time(), kStatusInterval)) {
       DeliveryStatus status{.client_time = client_time_,

@@ -18,11 +18,13 @@ constexpr double kMinMeasurableUtilization = 0.25;
 constexpr double kMaxHandshakeCpuS = 1.5e-3;
 // A thread with a core of its own has a short queue up to a higher utilization.
 constexpr double kCpuShareOffset = 0.12;
+constexpr double kMinLoadedPressure = 0.25;
 constexpr double kMinUsedCores = 0.01;
 // The standing delays at a pressure of 0.5.
 constexpr Duration kThreadReferenceDelay = 9ms;
 constexpr Duration kBurstReferenceDelay = 110ms;
 constexpr Duration kNetworkReferenceDelay = 20ms;
+constexpr Duration kBarrierReferenceDelay = 70ms;
 constexpr Duration kHandshakeReferenceDelay = 100ms;
 // Per CPU second of the delivery core. Bytes alone give ten times this, and small messages a tenth.
 constexpr double kMinRelayedBits = 200e6;
@@ -91,6 +93,7 @@ void LoadTriggers::update_pressures(const ResourceSample& sample) {
   response_bursts_.add_sample(now, sample.response_waits);
   handshake_queue_.add_sample(now, sample.handshake_waits);
   const Duration delivery_delay = std::max(context_.get_queue_delay(), request_queue_.get_delay());
+  confirmations_.add_sample(now, get_local_pressure() >= kMinLoadedPressure);
   pressures_ = {uplink_time_.get_rate(),
                 server_time_.get_rate(),
                 std::max(compute_pressure(response_queue_.get_delay(), kThreadReferenceDelay),
@@ -99,10 +102,15 @@ void LoadTriggers::update_pressures(const ResourceSample& sample) {
                          delivery_time_.get_rate() - kCpuShareOffset),
                 compute_pressure(log_delay_, kThreadReferenceDelay),
                 compute_pressure(network_queue_.get_delay(), kNetworkReferenceDelay),
+                compute_pressure(confirmations_.get_excess(), kBarrierReferenceDelay),
                 compute_pressure(handshake_queue_.get_delay(), kHandshakeReferenceDelay)};
 }
 
 double LoadTriggers::get_queue_pressure() const {
+  return std::max(get_local_pressure(), get_pressure(Trigger::kBarriers));
+}
+
+double LoadTriggers::get_local_pressure() const {
   return std::max({get_pressure(Trigger::kViewerQueue), get_pressure(Trigger::kDeliveryCore),
                    get_pressure(Trigger::kLogCore), get_pressure(Trigger::kNetwork)});
 }

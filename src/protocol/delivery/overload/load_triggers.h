@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "delivery/overload/burst_meter.h"
+#include "delivery/overload/confirmation_meter.h"
 #include "delivery/overload/congestion_filter.h"
 #include "delivery/overload/rate_meter.h"
 #include "delivery/overload/uplink_meter.h"
@@ -23,11 +24,12 @@ enum class Trigger : std::uint8_t {
   kDeliveryCore,  // It also follows its thread's share of one core.
   kLogCore,
   kNetwork,
+  kBarriers,
   kHandshakes,
 };
-inline constexpr std::array<std::string_view, 7> kTriggerNames{
+inline constexpr std::array<std::string_view, 8> kTriggerNames{
     "uplink",   "viewer_threads", "viewer_queue", "delivery_core",
-    "log_core", "network",        "handshakes"};
+    "log_core", "network",        "barriers",     "handshakes"};
 
 // The triggers of the OverloadManager. Each gives a pressure, which is 1 for a full resource. It
 // only measures, and decides nothing.
@@ -37,14 +39,17 @@ class LoadTriggers {
 
   void handle_resource_sample(const ResourceSample& sample);
   void record_peer(const NodeId& peer) { uplink_.record_peer(peer); }
+  [[nodiscard]] ConfirmationMeter& get_confirmations() { return confirmations_; }
   void set_log_delay(Duration delay) { log_delay_ = delay; }
 
   [[nodiscard]] double get_pressure(Trigger trigger) const {
     return pressures_.at(static_cast<std::size_t>(trigger));
   }
   [[nodiscard]] const auto& get_pressures() const { return pressures_; }
-  // The highest from kViewerQueue to kNetwork. Handshakes have a budget of their own.
+  // The highest from kViewerQueue to kBarriers. Handshakes have a budget of their own.
   [[nodiscard]] double get_queue_pressure() const;
+  // The same without kBarriers.
+  [[nodiscard]] double get_local_pressure() const;
 
   // Utilization is the higher of kUplink and kViewerThreads, over the last 2 s. Unlike a queue's
   // pressure, it is proportional to the viewers' load.
@@ -121,6 +126,7 @@ class LoadTriggers {
   BurstMeter response_bursts_;
   QueueMeter handshake_queue_;
   QueueMeter network_queue_;
+  ConfirmationMeter confirmations_;
   CongestionFilter congestion_filter_;
   WaitTotals network_waits_;  // One per sample.
   Duration log_delay_{};

@@ -37,7 +37,8 @@ constexpr double kMaxFullQueuePressure = 0.8;
 constexpr double kBusyQueueMargin = 0.04;
 constexpr double kRelayWithdrawPressure = 0.82;
 constexpr double kLateQueuePressure = 0.87;  // Playing viewers begin to time out.
-// New channels are refused too.
+// New channels are refused from above it by this. Admitted viewers need them after a failover.
+constexpr double kNewChannelMargin = 0.05;
 constexpr double kSaturatedQueuePressure = 0.92;
 // With less of each, a queue has another cause than this node's viewers and relaying.
 constexpr std::uint64_t kMinConnectionCount = 24;
@@ -182,12 +183,12 @@ void OverloadManager::record_remote_admission() {
   remote_requests_.add_tokens(kRequestsPerAdmission);
 }
 
-// A refusal sends the requester to another node, so it pays only at a node that cannot keep up.
+// Clients that time out ask ever new nodes, and each stream outlasts its request by seconds.
 bool OverloadManager::admit_channel(const pb::ChannelConfig& config) {
   // On a shared host, many nodes with a few streams each are the load.
   const double pressure = stream_count_ >= kMinSaturatedStreamCount ? triggers_.get_queue_pressure()
                                                                     : get_queue_pressure();
-  if (pressure < kSaturatedQueuePressure + get_margin(get_rank(config)) ||
+  if (pressure < full_queue_pressure_ + kNewChannelMargin + get_margin(get_rank(config)) ||
       reserved_channels_.contains(config.id())) {
     return true;
   }
@@ -332,8 +333,11 @@ double OverloadManager::predict_queue_pressure(int rank) const {
                                  demand_.get_lowest_share(rank, kRequestOverheadBps));
   const double network_pressure =
       std::min(get_queue_pressure(), triggers_.get_pressure(Trigger::kNetwork));
-  return std::max(held_queue_pressure_.get_pressure() * (1 - relief), network_pressure) *
-         (1 + std::min(growth, kMaxGrowth));
+  const double pressure =
+      std::max(held_queue_pressure_.get_pressure() * (1 - relief), network_pressure);
+  // Barriers also wait for other nodes, so they do not follow this node's audience.
+  const double local_pressure = std::min(pressure, triggers_.get_local_pressure());
+  return std::max(pressure, local_pressure * (1 + std::min(growth, kMaxGrowth)));
 }
 
 double OverloadManager::predict_relay_pressure() const {

@@ -54,6 +54,13 @@ class OverloadManager {
   // `stream_count` renditions are subscribed.
   void handle_resource_sample(const ResourceSample& sample, std::size_t stream_count = 0);
   void set_log_delay(Duration delay) { triggers_.set_log_delay(delay); }
+  // Call for each request of the viewer server, and for its response.
+  void record_request(const ViewerRequest& request) {
+    triggers_.get_confirmations().record_request(request, context_.get_time());
+  }
+  void record_response(const ViewerResponse& response) {
+    triggers_.get_confirmations().record_response(response, context_.get_time());
+  }
   void record_peer(const NodeId& peer) { triggers_.record_peer(peer); }
   // Records that viewers or peers request `config`, so that shedding can reach its lowest
   // rendition.
