@@ -462,8 +462,9 @@ void OverloadManager::update_peaks(Duration interval) {
   const MonotonicTime now = context_.get_time();
   if (now - std::ranges::max(refusal_times_) >= kEpisodeGap) episode_time_ = now;
   const bool has_changed = now - ladder_.get_change_time() < kSettleDuration;
+  // The uplink's utilization is steady enough without.
   held_utilization_.add_sample(triggers_.get_utilization(), demand_.count_viewers(), interval,
-                               has_changed ? 0s : now - episode_time_);
+                               has_changed || !triggers_.is_cpu_bound() ? 0s : now - episode_time_);
   held_queue_pressure_.add_sample(get_queue_pressure(), demand_.count_viewers(), interval,
                                   has_changed ? 0s : now - episode_time_);
   if (get_queue_pressure() < kLateQueuePressure && !context_.is_saturated())
