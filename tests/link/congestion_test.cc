@@ -35,6 +35,19 @@ TEST(CongestionMeterTest, IgnoresIdleLinksAndForgetsWithinSeconds) {
   EXPECT_LT(meter.get_delay(kStartTime + 12s), 15ms);
 }
 
+TEST(CongestionMeterTest, RemembersALastingQueueForLongerThanOneStall) {
+  for (const Duration duration : {50ms, 5000ms}) {
+    CongestionMeter meter;
+    for (Duration time{}; time <= duration + 1500ms; time += 25ms) {
+      for (const LinkId id : {1, 2}) {
+        meter.record_queue_delay(id, time <= duration ? 200ms : 0ms, kStartTime + time);
+      }
+    }
+    const Duration delay = meter.get_delay(kStartTime + duration + 1500ms);
+    EXPECT_TRUE(duration < 1s ? delay < 35ms : delay > 100ms) << to_seconds(delay);
+  }
+}
+
 TEST(PathQueueMeterTest, SeesAnInboundQueueWithoutAcknowledgementsAcrossAWraparound) {
   PathQueueMeter meter;
   for (Duration time{}; time < 70s; time += 100ms) {

@@ -1,6 +1,7 @@
 #include "link/congestion_meter.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "runtime/congestion.h"
@@ -10,6 +11,8 @@ namespace {
 
 constexpr Duration kUpdateInterval = 20ms;
 constexpr Duration kSampleLifetime = 1s;
+constexpr Duration kMeanDuration = 3s;
+constexpr Duration kMaxSampleDuration = 100ms;
 constexpr std::size_t kMinLinkCount = 2;
 // Processes that share a new queue notice it within this time of each other.
 constexpr Duration kOnsetSpread = 450ms;
@@ -22,7 +25,8 @@ void CongestionMeter::record_queue_delay(LinkId link_id, Duration delay, Monoton
   Sample& sample = samples_[link_id];
   sample.peak.add_sample(std::min(delay, kMaxDelay), now);
   sample.time = now;
-  if (!throttle_.try_acquire(now, kUpdateInterval)) return;
+  if (now - update_time_ < kUpdateInterval) return;
+  const Duration elapsed = now - std::exchange(update_time_, now);
   std::erase_if(samples_,
                 [&](const auto& entry) { return now - entry.second.time > kSampleLifetime; });
   if (samples_.size() < kMinLinkCount) return;
@@ -30,10 +34,15 @@ void CongestionMeter::record_queue_delay(LinkId link_id, Duration delay, Monoton
   for (const auto& entry : samples_) delays_.push_back(entry.second.peak.get_delay(now));
   const auto tercile = delays_.begin() + (std::ssize(delays_) - 1) / 3;
   std::ranges::nth_element(delays_, tercile);
-  if (*tercile > kHarmlessCongestionDelay && !peak_.exceeds(kHarmlessCongestionDelay, now)) {
+  if (*tercile > kHarmlessCongestionDelay && get_delay(now) <= kHarmlessCongestionDelay) {
     onset_time_ = now;
   }
   peak_.add_sample(*tercile, now);
+  // The sample that ends a silence does not stand for all of it.
+  const double weight = to_seconds(std::min(elapsed, kMaxSampleDuration)) / to_seconds(kMeanDuration);
+  const double decay = std::exp(-to_seconds(elapsed) / to_seconds(kMeanDuration));
+  mean_delay_ = from_seconds(decay * to_seconds(mean_delay_) + weight * to_seconds(*tercile));
+  lasting_peak_.add_sample(std::min(*tercile, 2 * mean_delay_), now);
 }
 
 bool CongestionMeter::is_report_outdated(MonotonicTime report_time, MonotonicTime now) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <unordered_map>
 #include <vector>
@@ -10,14 +11,17 @@
 namespace vmesh::link {
 
 // Measures LinkEstimate::congestion_delay: the recent peak of the queueing delay that over two
-// thirds of a process's active links have, and at least two of them.
+// thirds of a process's active links have, and at least two of them. A single stall of the host is
+// forgotten within a second, and a lasting queue only within several.
 class CongestionMeter {
  public:
-  static constexpr Duration kHalfLife = 2s;
+  static constexpr Duration kHalfLife = 500ms;
   static constexpr Duration kMaxDelay = 3s;
 
   void record_queue_delay(LinkId link_id, Duration delay, MonotonicTime now);
-  [[nodiscard]] Duration get_delay(MonotonicTime now) const { return peak_.get_delay(now); }
+  [[nodiscard]] Duration get_delay(MonotonicTime now) const {
+    return std::max(peak_.get_delay(now), lasting_peak_.get_delay(now));
+  }
 
   // True if this process has just become congested, and a peer that shares the congestion may not
   // have measured it by `report_time`. Its next report waits in the same queues.
@@ -25,6 +29,7 @@ class CongestionMeter {
 
  private:
   static constexpr Duration kLinkHalfLife = 300ms;  // Bridges the pause between two batches.
+  static constexpr Duration kLastingHalfLife = 2s;
 
   struct Sample {
     DecayingPeak peak{kLinkHalfLife};
@@ -33,9 +38,11 @@ class CongestionMeter {
 
   std::unordered_map<LinkId, Sample> samples_;  // Of the active links.
   std::vector<Duration> delays_;                // Scratch space.
-  Throttle throttle_;
+  MonotonicTime update_time_ = kDistantPast;
   DecayingPeak peak_{kHalfLife};
-  MonotonicTime onset_time_ = kDistantPast;  // When peak_ last rose above the harmless delay.
+  DecayingPeak lasting_peak_{kLastingHalfLife};  // Of the part that mean_delay_ confirms.
+  Duration mean_delay_{};
+  MonotonicTime onset_time_ = kDistantPast;  // When the delay last rose above the harmless delay.
 };
 
 // Measures the queueing delay of one link, as the excess over the lowest delay of the last 10 to 20

@@ -30,6 +30,8 @@ METRIC_NAMES = (
     "vmesh_peer_received_bytes_total",
     "vmesh_viewer_bytes_total",
     "vmesh_peer_sent_messages_total",
+    "vmesh_peer_packet_causes_total",
+    "vmesh_congestion_delay_seconds",
     "vmesh_peer_lost_packets_total",
     "vmesh_peer_handshakes_total",
     "vmesh_peer_dropped_messages_total",
