@@ -15,7 +15,6 @@ namespace vmesh::link {
 // forgotten within a second, and a lasting queue only within several.
 class CongestionMeter {
  public:
-  static constexpr Duration kHalfLife = 500ms;
   static constexpr Duration kMaxDelay = 3s;
 
   void record_queue_delay(LinkId link_id, Duration delay, MonotonicTime now);
@@ -29,6 +28,7 @@ class CongestionMeter {
 
  private:
   static constexpr Duration kLinkHalfLife = 300ms;  // Bridges the pause between two batches.
+  static constexpr Duration kHalfLife = 500ms;
   static constexpr Duration kLastingHalfLife = 2s;
 
   struct Sample {

@@ -74,6 +74,8 @@ class Link final : private LossDetector::Listener {
   [[nodiscard]] LinkEstimate get_estimate(MonotonicTime now) const;
 
  private:
+  static constexpr Duration kReportHalfLife = 1s;  // Bridges the pause between two heartbeats.
+
   struct Datagram {
     std::string bytes;
     MonotonicTime queue_time;
@@ -110,7 +112,7 @@ class Link final : private LossDetector::Listener {
   std::array<LaneReceiver, 2> receivers_;
   AckTracker ack_tracker_;
   ProcessingDelay peer_processing_delay_;
-  DecayingPeak peer_congestion_delay_{CongestionMeter::kHalfLife};
+  DecayingPeak peer_congestion_delay_{kReportHalfLife};
   MonotonicTime report_time_ = kDistantPast;  // When the peer sent its latest report of that.
   // The higher one of both processes, or 0 if that is as low as on a healthy network.
   Duration congestion_delay_{};

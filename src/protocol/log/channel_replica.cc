@@ -7,13 +7,13 @@
 #include <utility>
 
 #include "core/channel.h"
-#include "core/defects.h"
 #include "core/merge_archive.h"
 #include "core/merges.h"
 #include "core/write_stamp.h"
 #include "log/commit_record.h"
 #include "log/disk_usage.h"
-#include "log/frame_reader.h"
+#include "log/frame_trimming.h"
+#include "log/learners.h"
 #include "log/link_delay.h"
 #include "log/sessions.h"
 #include "runtime/cabinet_conflict.h"
@@ -30,14 +30,6 @@ constexpr Duration kMaxTickInterval = 650ms;
 constexpr Duration kBusyTickInterval = 10ms;
 constexpr Duration kVacantTickInterval = 50ms;
 constexpr Duration kIdleTickInterval = 1s;
-constexpr Duration kSegmentDuration = 2s;
-// The repair of a lost acknowledgement would delay a segment that ends within this time.
-constexpr Duration kAwaitedDuration = 200ms;
-// Above this, only the source rendition keeps frames from being trimmed.
-constexpr std::size_t kMaxBackfillFrameBytes = 64 << 20;
-// Leaves a broadcaster time to resume, which also commits the tail.
-constexpr Duration kUncommittedTailDelay = 1s;
-constexpr Duration kOrphanRankDelay = 300ms;
 
 ReplicaLogs create_logs(ReplicaEnvironment& environment, const pb::ChannelConfig& config,
                         StoredChannel& stored) {
@@ -46,28 +38,6 @@ ReplicaLogs create_logs(ReplicaEnvironment& environment, const pb::ChannelConfig
     logs.push_back(std::make_unique<ReplicaLog>(environment, config, number, stored.logs[number]));
   }
   return logs;
-}
-
-// True if `state` is at a segment boundary, or at most `margin` before the next one.
-bool is_near_segment_end(const pb::LogState& state, Duration margin) {
-  const auto is_near = [&](const auto& progress) {
-    return progress.segment_frame_count() == 0 || progress.segment_frame_count() * Duration(1s) >=
-                                                      progress.fps() * (kSegmentDuration - margin);
-  };
-  return state.has_frames() ? is_near(state.frames()) : is_near(state.checkpoint());
-}
-
-// True if the commit of record `index` lists a segment or part, or changes an epoch, a session or
-// a playlist's name or state. Requires an index above the base.
-bool is_commit_visible(const RecordLog& records, LogIndex index) {
-  const pb::Record& record = records.get_record(index);
-  if (!record.has_chunk()) return !record.has_frame();
-  const pb::Checkpoint& previous = records.get_state(index - 1).checkpoint();
-  const pb::Checkpoint& checkpoint = record.state().checkpoint();
-  return checkpoint.generation() != previous.generation() ||
-         checkpoint.paused() != previous.paused() || checkpoint.idleness() != previous.idleness() ||
-         checkpoint.broadcast().number() != previous.broadcast().number() ||
-         checkpoint.broadcast().ended() != previous.broadcast().ended();
 }
 
 std::uint32_t get_committed_end_count(const ReplicaLogs& logs) {
@@ -101,15 +71,18 @@ ChannelReplica::ChannelReplica(Context& context, WalQueue& wal, RepairBudget& bu
                                std::function<void()> on_timeout, const pb::ChannelConfig& config,
                                StoredChannel stored)
     : context_(context),
-      find_replica_(std::move(find_replica)),
       environment_{context, wal, listener},
       logs_(create_logs(environment_, config, stored)),
       lifecycle_(environment_, logs_, config.id(), stored.header),
       frame_feed_(context, config.id(), logs_[kFrameLog]->get_records()),
       backfill_(environment_, logs_, budget),
+      archives_(environment_, logs_, lifecycle_, backfill_, [find_replica = std::move(find_replica)](ChannelId id) {
+        const ChannelReplica* replica = find_replica(id);
+        return replica == nullptr ? nullptr : &replica->archives_;
+      }),
       needs_initial_backfill_(contains_node(config.membership().replicas(), context.get_node_id())),
       timer_(context.get_timers(), std::move(on_timeout)) {
-  environment_.get_learners = std::bind_front(&ChannelReplica::get_learners, this);
+  environment_.get_learners = [this](LogNumber number) { return find_learners(config_, logs_, number); };
   handle_config(config);
 }
 
@@ -128,7 +101,7 @@ void ChannelReplica::handle_config(const pb::ChannelConfig& config) {
 
 void ChannelReplica::advance_lifecycle() {
   if (!lifecycle_.try_activate()) return;
-  last_frame_time_ = context_.get_time();
+  session_.restart_timeout();
   supervisors_.clear();
   for (const auto& log : logs_) {
     log->get_lease().assume_renewed();
@@ -181,13 +154,13 @@ void ChannelReplica::route_message(const NodeId& source, pb::Message message) {
   } else if (body.has_lease_release()) {
     handle_release(source, number, body.lease_release(), /*is_withdrawal=*/true);
   } else if (message.membership_number() == config_.membership().number()) {
-    if (is_archive_holder()) return handle_archive_message(source, message);
+    if (archives_.is_archive_holder()) return archives_.handle_message(source, message);
     handle_member_message(source, message);
     if (is_active() && config_.initialized()) handle_writer_message(source, message);
     if (is_active()) delay_tracker_.observe_logs();
     if (number != kFrameLog) return;
     frame_feed_.push_records();
-    if (is_active()) track_session();
+    if (is_active()) session_.track_tail();
   }
 }
 
@@ -229,27 +202,6 @@ void ChannelReplica::handle_member_message(const NodeId& source, const pb::Messa
   }
 }
 
-// A former holder may have the only copy, so `source` need not be assigned. Nothing reads the frame
-// log of an archive.
-void ChannelReplica::handle_archive_message(const NodeId& source, const pb::Message& message) {
-  const pb::LogMessage& body = message.log();
-  if (body.has_copy_request()) {
-    logs_[message.log_number()]->handle_copy_request(source, body.copy_request());
-  } else if (body.has_copy_reply()) {
-    logs_[message.log_number()]->handle_copy_reply(source, body.copy_reply());
-  } else if (std::cmp_equal(body.peer_status().logs_size(), logs_.size())) {
-    backfill_.handle_peer_status(source, body.peer_status());
-    for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
-      const pb::LogStatus& status = body.peer_status().logs(static_cast<int>(number));
-      logs_[number]->handle_peer_status(status);
-      if (get_position(status.tail()) > logs_[number]->get_records().get_tail() &&
-          environment_.disk_share.allows_backfill) {
-        logs_[number]->request_copy(source);
-      }
-    }
-  }
-}
-
 void ChannelReplica::advance_archive() {
   for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
     logs_[number]->apply_proven_records();
@@ -262,78 +214,9 @@ void ChannelReplica::advance_archive() {
   if (!lifecycle_.is_former()) backfill_.handle_tick();
 }
 
-bool ChannelReplica::is_archive_holder() const {
-  return is_recovery_archive() ||
-         (is_merge_archive(config_) && !is_member(config_.membership(), context_.get_node_id()));
-}
-
-const RenditionStore* ChannelReplica::find_ended_archive_store(LogNumber number) const {
-  if (!is_merge_archive(config_) || lifecycle_.is_stopped() || number == kFrameLog ||
-      number >= logs_.size()) {
-    return nullptr;
-  }
-  const RenditionStore& store = logs_[number]->get_store();
-  // A retired generation may have had earlier broadcasts, whose ends are not final.
-  const pb::LogState& state =
-      logs_[number]->get_records().get_state(logs_[number]->get_applied_index());
-  const bool is_last = !is_retired_generation(config_) ||
-                       state.checkpoint().broadcast().end_count() >= config_.end_count();
-  return store.get_live_edge().broadcast().ended() && is_last ? &store : nullptr;
-}
-
-bool ChannelReplica::is_incomplete_copy() const {
-  if (is_recovery_archive()) return backfill_.is_archive_incomplete(config_.membership());
-  // A member with a new disk copies nothing until it has reconciled with both of the others.
-  if (!is_archive_holder()) return !lifecycle_.is_intact();
-  // A merge's archive starts at a renamed segment, so a gap proves nothing.
-  const auto has_copied = [&](const NodeId& peer) { return backfill_.has_copied_peer(peer); };
-  const auto has_ended = [&](const auto& log) {
-    return find_ended_archive_store(log->get_id().number) != nullptr;
-  };
-  return !has_copied(config_.membership().replicas(0)) &&
-         (std::ranges::none_of(list_assigned_nodes(config_.membership()), has_copied) ||
-          std::ranges::none_of(logs_, has_ended));
-}
-
 bool ChannelReplica::is_backfilling() const {
   return backfill_.is_in_progress(config_.membership()) ||
-         is_backfilling_archive(/*waits_for_space=*/false);
-}
-
-bool ChannelReplica::is_backfilling_archive(bool waits_for_space) const {
-  return std::ranges::any_of(list_archive_ids(config_), [&](ChannelId archive_id) {
-    const ChannelReplica* archive = find_replica_(archive_id);
-    if (archive == nullptr || archive->lifecycle_.is_stopped()) return false;
-    const pb::Membership& holders = archive->config_.membership();
-    if (!archive->is_archive_holder()) {
-      return archive->is_active() && archive->backfill_.is_in_progress(holders);
-    }
-    return (waits_for_space || archive->backfill_.has_archive_space()) &&
-           archive->backfill_.is_archive_in_progress(holders);
-  });
-}
-
-std::vector<NodeId> ChannelReplica::list_copied_archive_holders() const {
-  // A holder may also have the only copy of a merge's archive.
-  const auto is_incomplete_merge_archive = [&](ChannelId archive_id) {
-    const ChannelReplica* archive = find_replica_(archive_id);
-    return archive != nullptr && !archive->is_recovery_archive() && archive->is_incomplete_copy();
-  };
-  if (std::ranges::any_of(list_archive_ids(config_), is_incomplete_merge_archive)) return {};
-  std::map<NodeId, bool> is_copied_by_holder;
-  for (const pb::ArchivedGeneration& generation : config_.archives()) {
-    const ChannelReplica* archive = find_replica_(generation.id());
-    if (archive == nullptr || archive->lifecycle_.is_stopped()) return {};
-    for (const NodeId& holder : archive->config_.membership().retiring_replicas()) {
-      is_copied_by_holder.try_emplace(holder, true).first->second &=
-          archive->backfill_.has_copied_peer(holder);
-    }
-  }
-  std::vector<NodeId> holders;
-  for (const auto& [holder, is_copied] : is_copied_by_holder) {
-    if (is_copied) holders.push_back(holder);
-  }
-  return holders;
+         archives_.is_backfilling_archive(/*waits_for_space=*/false);
 }
 
 void ChannelReplica::handle_writer_message(const NodeId& source, const pb::Message& message) {
@@ -344,7 +227,7 @@ void ChannelReplica::handle_writer_message(const NodeId& source, const pb::Messa
       message.config_version() < std::min(get_key_stamp(config_).second, config_.version());
   if (body.lease_request().has_claim() && !body.lease_request().claim().has_max_tail() &&
       !has_old_key)
-    claimed_end_count_ = config_.end_count();
+    session_.record_claim();
   if (body.has_append_request()) {
     log.handle_append(source, body.append_request());
     if (std::ranges::any_of(body.append_request().records(), is_commit_record)) {
@@ -352,7 +235,7 @@ void ChannelReplica::handle_writer_message(const NodeId& source, const pb::Messa
     }
   } else if (body.has_lease_request() &&
              !(body.lease_request().has_claim() &&
-               (must_end_session() || has_old_key || config_.suspended())) &&
+               (session_.must_end_session() || has_old_key || config_.suspended())) &&
              !(message.log_number() == kFrameLog &&
                backfill_.is_ahead_of_full_quorum(config_.membership()))) {
     const BroadcastAdmission::Decision decision =
@@ -378,11 +261,7 @@ void ChannelReplica::handle_peer_status(const NodeId& source, const pb::ReplicaS
   if (!status.steady()) unsteady_peer_time_ = context_.get_time();
   if (backfill_.are_peers_active(config_.membership()))
     environment_.active_peers_time = context_.get_time();
-  if (status.logs(kFrameLog).lease_live()) {
-    vacant_peer_tail_.reset();  // This replica may only be cut off from the ingest node.
-  } else if (status.active()) {
-    vacant_peer_tail_ = get_position(status.logs(kFrameLog).tail());
-  }
+  session_.handle_peer_status(status);
   std::vector<Position>& earlier_tails = earlier_tails_[source];
   earlier_tails.resize(logs_.size());
   for (std::size_t number = 0; number < logs_.size(); ++number) {
@@ -467,7 +346,7 @@ void ChannelReplica::schedule_tick() {
   if (needs_tick_) return timer_.schedule_by(context_.get_time(), kBusyTickInterval);
   if (is_idle_) return timer_.schedule(tick_time_ + kIdleTickInterval, kIdleTickInterval / 4);
   if (backfill_.is_busy()) return timer_.schedule(tick_time_ + kBusyTickInterval);
-  if (lifecycle_.is_stopped() || lifecycle_.is_former() || is_archive_holder()) {
+  if (lifecycle_.is_stopped() || lifecycle_.is_former() || archives_.is_archive_holder()) {
     return timer_.schedule(tick_time_ + kVacantTickInterval, kVacantTickInterval);
   }
   if (!is_active()) return timer_.schedule(tick_time_ + kBusyTickInterval);
@@ -487,14 +366,14 @@ void ChannelReplica::run_periodic_work() {
   advance_lifecycle();
   if (lifecycle_.is_stopped()) return;
   for (const auto& log : logs_) log->handle_tick();
-  if (is_archive_holder()) return advance_archive();
+  if (archives_.is_archive_holder()) return advance_archive();
   if (is_idle_) return;
   send_due_status(/*has_notices=*/false);
   if (lifecycle_.is_former() || !is_active()) return;
   for (LogNumber number = kSourceLog; number < logs_.size(); ++number) supervise_primary(number);
-  trim_frames();
+  trim_frames(logs_, supervisors_, context_.get_settings().max_backfill_lag);
   if (is_retired_generation(config_)) persist_retirement();
-  track_session();
+  session_.track_tail();
   delay_tracker_.observe_logs();
   backfill_.handle_tick();
   needs_initial_backfill_ = needs_initial_backfill_ && is_backfilling();
@@ -532,7 +411,7 @@ bool ChannelReplica::can_idle() const {
   const auto needs_primary = [&](const auto& entry) { return entry.second.needs_primary(config_); };
   return is_active() && config_.initialized() && membership.next_replicas().empty() &&
          membership.retiring_replicas().empty() && std::ranges::all_of(logs_, is_finished) &&
-         std::ranges::none_of(supervisors_, needs_primary) && !must_end_session() &&
+         std::ranges::none_of(supervisors_, needs_primary) && !session_.must_end_session() &&
          backfill_.are_tails_equal(membership) && backfill_.is_complete(membership);
 }
 
@@ -541,114 +420,13 @@ void ChannelReplica::supervise_primary(LogNumber number) {
   supervisors_.at(number).handle_tick(config_);
 }
 
-// Primaries learn each commit of frames at once. Replicas do so only for the records that viewers
-// wait for, and learn other commits from the writer's next append or heartbeat.
-Learners ChannelReplica::get_learners(LogNumber number) const {
-  const RecordLog& records = logs_[number]->get_records();
-  const Position tail = records.get_tail();
-  Learners learners{.is_awaited = config_.low_latency()};
-  bool has_replica_learners = records.get_commit().epoch != tail.epoch;
-  // A committed tail counts too, since a peer may still need this acknowledgement of it.
-  for (LogIndex index = std::min<LogIndex>(records.get_commit_index() + 1, tail.index);
-       index <= tail.index; ++index) {
-    learners.is_awaited |= is_near_segment_end(records.get_state(index), kAwaitedDuration);
-    has_replica_learners |= index <= records.get_base_index() || is_commit_visible(records, index);
-  }
-  learners.is_awaited |= has_replica_learners;
-  if (has_replica_learners) learners.replicas = get_members(config_.membership());
-  if (number != kFrameLog) return learners;
-  for (LogNumber reader_log = kSourceLog; reader_log < logs_.size(); ++reader_log) {
-    const LeaseGrantor& lease = logs_[reader_log]->get_lease();
-    const NodeId& holder = lease.get_fence().holder();
-    if (lease.is_live() && !holder.empty() && !contains_node(learners.replicas, holder) &&
-        !contains_node(learners.primaries, holder)) {
-      learners.primaries.push_back(holder);
-    }
-  }
-  return learners;
-}
-
-void ChannelReplica::trim_frames() {
-  RecordLog& frames = logs_[kFrameLog]->get_records();
-  // A deposed primary can encode a second version only from frames that its successor has consumed.
-  if (has_defect("zombie_primary") && frames.get_byte_count() <= kMaxBackfillFrameBytes) return;
-  const Sequence live_sequence =
-      frames.get_state(frames.get_commit_index()).frames().next_sequence();
-  const Duration max_lag = context_.get_settings().max_backfill_lag;
-  LogIndex trim_index = frames.get_commit_index();
-  for (LogNumber number = kSourceLog; number < logs_.size(); ++number) {
-    const RecordLog& records = logs_[number]->get_records();
-    const pb::Checkpoint& checkpoint = records.get_state(records.get_commit_index()).checkpoint();
-    const bool abandoned =
-        frames.get_byte_count() > kMaxBackfillFrameBytes ||
-        (checkpoint.next_sequence() + max_lag / kSegmentDuration < live_sequence &&
-         supervisors_.at(number).get_stall_duration() > max_lag);
-    if (number == kSourceLog || !abandoned) {
-      trim_index = std::min<LogIndex>(trim_index, get_resume_index(checkpoint) - 1);
-    } else if (trim_index > 0) {
-      // The rendition's next generation starts within kSessionTailSeconds of the commit index.
-      const LogIndex commit_index = frames.get_commit_index();
-      const std::uint64_t tail_count =
-          frames.get_byte_count() > kMaxBackfillFrameBytes
-              ? 0
-              : kSessionTailSeconds * frames.get_state(commit_index).frames().fps();
-      trim_index = std::min<LogIndex>(
-          trim_index, commit_index - std::min<std::uint64_t>(commit_index, tail_count + 1));
-    }
-  }
-  if (trim_index > frames.get_base_index()) frames.trim(trim_index, {});
-}
-
-void ChannelReplica::track_session() {
-  const RecordLog& frames = logs_[kFrameLog]->get_records();
-  const pb::FrameState& state = frames.get_state(frames.get_tail().index).frames();
-  const std::pair frame(state.session_id(), state.next_frame_index());
-  if (logs_[kFrameLog]->get_lease().is_live()) vacant_peer_tail_.reset();
-  // A frame that a quorum lacked when the lease expired was only delayed, as by a partition.
-  // Frames up to the peer's tail are not: this replica was behind, and does not know their age.
-  const Position previous_tail = std::exchange(tracked_tail_, frames.get_tail());
-  const bool is_delayed = vacant_peer_tail_ && *vacant_peer_tail_ <= previous_tail;
-  if (std::exchange(last_frame_, frame) != frame && !is_delayed) {
-    last_frame_time_ = context_.get_time();
-  }
-  publishers_.track_tail(state, last_frame_time_);
-}
-
-bool ChannelReplica::must_end_session() const {
-  const RecordLog& frames = logs_[kFrameLog]->get_records();
-  const Position tail = frames.get_tail();
-  const pb::FrameState& state = frames.get_state(tail.index).frames();
-  return is_session_open_at_merge(config_, tail.epoch, state) || must_end_broadcast(config_, state);
-}
-
 std::optional<OrphanedFrameLog> ChannelReplica::find_orphaned_frame_log() const {
-  if (is_idle_ || !is_active()) return std::nullopt;
-  const ReplicaLog& log = *logs_[kFrameLog];
-  if (log.get_lease().is_live()) return std::nullopt;
   // A replica that cannot store the records of a finalizer would start one after another.
-  if (!environment_.wal.accepts_records() ||
+  if (is_idle_ || !is_active() || !environment_.wal.accepts_records() ||
       (environment_.disk_share.is_exhausted() && backfill_.lacks_peer_frames())) {
     return std::nullopt;
   }
-  const std::vector<NodeId> members = get_members(config_.membership());
-  const auto rank = std::ranges::find(members, context_.get_node_id()) - members.begin();
-  const MonotonicTime time = context_.get_time() - rank * kOrphanRankDelay;
-  const RecordLog& frames = log.get_records();
-  const pb::FrameState& state = frames.get_state(frames.get_tail().index).frames();
-  const Duration overdue = time - last_frame_time_ - context_.get_settings().session_timeout;
-  // `channel end` saves the frames of an ingest node that returns before another publisher starts.
-  const bool awaits_frames = claimed_end_count_ < config_.end_count() &&
-                             may_receive_frames(state) &&
-                             !is_session_open_at_merge(config_, frames.get_tail().epoch, state);
-  const bool session_expired =
-      (must_end_session() && !awaits_frames) || (state.open() && overdue >= Duration::zero()) ||
-      (state.timeout_epoch() != 0 && state.has_media() && overdue >= kContinuationTimeout);
-  // A new epoch would reject the queued frames of a native client that does not resume.
-  const bool awaits_appends = may_receive_frames(state) && !state.has_takeover();
-  const bool uncommitted = !awaits_appends && frames.get_commit_index() < frames.get_tail().index &&
-                           time - log.get_lease().get_vacancy_time() >= kUncommittedTailDelay;
-  if (!session_expired && !uncommitted) return std::nullopt;
-  return OrphanedFrameLog{config_.id(), frames.get_tail(), session_expired};
+  return session_.find_orphaned_frame_log();
 }
 
 bool ChannelReplica::is_steady() const {
@@ -719,14 +497,10 @@ pb::ReplicaStatus ChannelReplica::create_status(std::uint64_t request_token) con
       log.mutable_tail()->mutable_epoch_start()->clear_recent_changes();
     }
   } else if (is_active()) {
-    status.set_frame_age_ms((context_.get_time() - last_frame_time_) / 1ms);
+    status.set_frame_age_ms(session_.get_frame_age() / 1ms);
     // Unlike readiness and repair, an operator also waits for space or for a silent survivor.
-    const auto is_incomplete = [&](ChannelId archive_id) {
-      const ChannelReplica* archive = find_replica_(archive_id);
-      return archive != nullptr && archive->is_incomplete_copy();
-    };
     status.set_backfilling(is_backfilling() ||
-                           std::ranges::any_of(list_archive_ids(config_), is_incomplete));
+                           archives_.has_incomplete_archive());
   }
   if (request_token != 0) {
     status.set_cabinet(context_.get_settings().self.cabinet());
@@ -797,8 +571,8 @@ pb::ReplicaReport ChannelReplica::create_report() const {
   // This report releases a retiring replica, and with it a copy of each archive.
   const bool waits_for_space = !config_.membership().retiring_replicas().empty();
   report.set_backfilled(is_active() && backfill_.is_complete(config_.membership()) &&
-                        !is_backfilling_archive(waits_for_space));
-  for (const NodeId& holder : list_copied_archive_holders()) {
+                        !archives_.is_backfilling_archive(waits_for_space));
+  for (const NodeId& holder : archives_.list_copied_archive_holders()) {
     report.add_copied_archive_holders(holder);
   }
   const DiskUsage usage = get_disk_usage();

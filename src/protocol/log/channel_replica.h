@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "log/archive_copier.h"
 #include "log/backfill.h"
 #include "log/broadcast_admission.h"
 #include "log/delay_tracker.h"
@@ -13,15 +14,9 @@
 #include "log/primary_supervisor.h"
 #include "log/publisher_registry.h"
 #include "log/replica_lifecycle.h"
+#include "log/session_monitor.h"
 
 namespace vmesh::log {
-
-// A frame log that a replica should acquire, because its ingest node is gone.
-struct OrphanedFrameLog {
-  ChannelId channel_id = 0;
-  Position tail;
-  bool session_expired = false;  // Otherwise only the tail needs committing.
-};
 
 // One node's replica of all logs of one channel.
 class ChannelReplica {
@@ -60,11 +55,7 @@ class ChannelReplica {
   [[nodiscard]] StoredChannel release_data();
 
   [[nodiscard]] bool is_active() const { return environment_.active; }
-  // The archive of a recovery has no members. Its holders only copy what another one has.
-  [[nodiscard]] bool is_recovery_archive() const { return config_.membership().replicas().empty(); }
-  // Returns the store of log `number` if this replica has the end of that log of a merge's archive.
-  // That live edge is final, so it needs no vote.
-  [[nodiscard]] const RenditionStore* find_ended_archive_store(LogNumber number) const;
+  [[nodiscard]] const ArchiveCopier& get_archives() const { return archives_; }
   // True from the start of a member until it votes, and has copied the segments that it lacked.
   [[nodiscard]] bool is_recovering() const;
   [[nodiscard]] const pb::Incarnations& get_incarnations() const {
@@ -93,25 +84,13 @@ class ChannelReplica {
   void handle_writer_message(const NodeId& source, const pb::Message& message);
   void handle_reconcile_request(const NodeId& source, const pb::ReconcileRequest& request);
   void handle_peer_status(const NodeId& source, const pb::ReplicaStatus& status);
-  void handle_archive_message(const NodeId& source, const pb::Message& message);
   void advance_archive();
   // True if this replica, or this node's replica of an archive of the channel, lacks segments that
   // a peer holds.
   [[nodiscard]] bool is_backfilling() const;
-  [[nodiscard]] bool is_backfilling_archive(bool waits_for_space) const;
-  // True if this replica only copies an archive: a recovery's, or a merge's without being a member.
-  [[nodiscard]] bool is_archive_holder() const;
-  // True if this holder lacks data that a peer has, or that a silent peer may have.
-  [[nodiscard]] bool is_incomplete_copy() const;
-  [[nodiscard]] std::vector<NodeId> list_copied_archive_holders() const;
   void advance_lifecycle();
-  [[nodiscard]] bool must_end_session() const;
   void supervise_primary(LogNumber number);
-  // Returns the nodes other than the writer that apply the commit rule to log `number`.
-  [[nodiscard]] Learners get_learners(LogNumber number) const;
-  void trim_frames();
   void persist_retirement();
-  void track_session();
   [[nodiscard]] bool can_idle() const;
   // True if this replica is on air, and needs no records or segments from its peers.
   [[nodiscard]] bool is_steady() const;
@@ -122,25 +101,19 @@ class ChannelReplica {
   [[nodiscard]] pb::ReplicaStatus create_status(std::uint64_t request_token) const;
 
   Context& context_;
-  ReplicaFinder find_replica_;
   ReplicaEnvironment environment_;
   ReplicaLogs logs_;
   ReplicaLifecycle lifecycle_;
   const pb::ChannelConfig& config_ = lifecycle_.get_config();
   FrameFeed frame_feed_;
   Backfill backfill_;
+  ArchiveCopier archives_;
   DelayTracker delay_tracker_{context_, logs_};
   BroadcastAdmission admission_{context_, logs_};
   std::map<LogNumber, PrimarySupervisor> supervisors_;     // Since the last activation.
   std::map<NodeId, std::vector<Position>> earlier_tails_;  // From each peer's previous status.
-  std::pair<std::uint64_t, std::uint64_t> last_frame_;     // Session and next_frame_index.
   MonotonicTime single_frame_request_time_ = kDistantPast;
-  MonotonicTime last_frame_time_;
-  Position tracked_tail_;  // Of the frame log, at the last track_session.
-  // A peer's tail of the frame log, while the lease is vacant both there and here.
-  std::optional<Position> vacant_peer_tail_;
   std::uint64_t retirement_entry_number_ = 0;  // Of the snapshot of a retired generation's end.
-  std::uint32_t claimed_end_count_ = 0;  // ChannelConfig.end_count at a new publisher's last claim.
   MonotonicTime status_time_ = kDistantPast;         // Of the last one to the peers.
   Duration status_interval_{};                       // What that one stated.
   MonotonicTime unsteady_peer_time_ = kDistantPast;  // Of the last status that was not steady.
@@ -150,6 +123,7 @@ class ChannelReplica {
   bool
       needs_initial_backfill_;  // False for a new member, since the one it replaces keeps its data.
   PublisherRegistry publishers_{context_};
+  SessionMonitor session_{context_, config_, logs_, publishers_};
   Timer timer_;
 };
 

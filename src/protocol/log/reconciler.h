@@ -9,8 +9,6 @@
 
 namespace vmesh::log {
 
-using ReplicaLogs = std::vector<std::unique_ptr<ReplicaLog>>;  // By log number.
-
 // Brings a replica that restarted, or joined the membership, to a state in which it may vote.
 //
 // A rolled-back disk looks healthy, and any one peer may have missed what this replica once

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 
 #include "core/channel.h"
@@ -135,5 +136,7 @@ class ReplicaLog {
   bool needs_reliable_reply_ = true;                 // From the last append.
   Throttle rejection_throttle_;
 };
+
+using ReplicaLogs = std::vector<std::unique_ptr<ReplicaLog>>;  // By log number.
 
 }  // namespace vmesh::log
