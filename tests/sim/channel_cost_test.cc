@@ -20,6 +20,7 @@ struct Parameters {
   double load = 0.48;  // Cores of the top rendition.
   bool low_latency = false;
   bool has_reference_network = false;
+  bool reorders_packets = true;
   std::size_t cabinet_count = 12;
   std::size_t nodes_per_cabinet = 2;
 };
@@ -35,6 +36,7 @@ Scenario create_scenario(const Parameters& parameters) {
           .fps = parameters.fps,
           .low_latency = parameters.low_latency,
           .network_delay = is_remote ? 13ms : 40us,
+          .reorders_packets = parameters.reorders_packets,
           .disk_latency = 1ms,
           .uplink_loss = {is_remote ? 0.01 : 0}};
 }
@@ -80,14 +82,22 @@ class SteadyChannel {
     return rates;
   }
 
+  // Returns the delays of all renditions' segments in `duration`.
+  std::vector<Duration> measure_segment_delays(Duration duration) {
+    start_probes();
+    std::vector<Duration> delays;
+    environment_.run_for(7s);
+    for (Duration elapsed{}; elapsed < duration; elapsed += 2s) {
+      environment_.run_for(2s);
+      for (const Probe& probe : probes_) delays.push_back(probe.get_segment_delay());
+    }
+    return delays;
+  }
+
   // Isolates the cabinet of the holder of log `number`, `phase` after the start of a segment.
   // Returns the highest segment delay that follows, and the number of renditions that moved.
   std::pair<Duration, std::size_t> run_outage(LogNumber number, Duration phase, Duration duration) {
-    broadcaster_.start_session();
-    std::deque<Probe> probes;
-    for (const Rendition& rendition : scenario_.renditions) {
-      probes.emplace_back(client_, RenditionKey{"live", rendition.name});
-    }
+    start_probes();
     environment_.run_for(4s + phase);
     const ChannelId channel_id = cluster_.get_channels().at("live").id();
     const Cabinet& cabinet = cluster_.get_cabinets().at(
@@ -99,16 +109,23 @@ class SteadyChannel {
     Duration delay{};
     for (Duration elapsed{}; elapsed < 4s; elapsed += 20ms) {
       environment_.run_for(20ms);
-      for (const Probe& probe : probes) delay = std::max(delay, probe.get_segment_delay());
+      for (const Probe& probe : probes_) delay = std::max(delay, probe.get_segment_delay());
     }
     std::size_t move_count = 0;
-    for (LogNumber rendition = kSourceLog; rendition <= probes.size(); ++rendition) {
+    for (LogNumber rendition = kSourceLog; rendition <= probes_.size(); ++rendition) {
       move_count += auditor_.get_move_count({channel_id, rendition});
     }
     return {delay, move_count};
   }
 
  private:
+  void start_probes() {
+    broadcaster_.start_session();
+    for (const Rendition& rendition : scenario_.renditions) {
+      probes_.emplace_back(client_, RenditionKey{"live", rendition.name});
+    }
+  }
+
   Rates measure_rates() {
     constexpr Duration kDuration = 10s;
     constexpr Duration kWakeupDuration = 100us;  // Events within it share a wakeup.
@@ -146,6 +163,7 @@ class SteadyChannel {
   Cluster cluster_{environment_, scenario_, auditor_};
   ViewerClient client_{cluster_, history_};
   Broadcaster broadcaster_{cluster_, history_, "live", "key"};
+  std::deque<Probe> probes_;
 };
 
 // Returns the results of run_outage at `phase_count` evenly spaced phases.
@@ -211,6 +229,20 @@ TEST(ChannelMeasurement, DISABLED_PrintsCostByKind) {
     for (std::size_t index = 0; index < columns.size(); ++index) fmt::print("{:12.1f}", row[index]);
     fmt::print("\n");
   }
+}
+
+TEST(ChannelMeasurement, DISABLED_PrintsPacketsAndSegmentDelaysAtOnePercentLoss) {
+  constexpr int kSeedCount = 10;
+  const Parameters parameters{.has_reference_network = true, .reorders_packets = false, .cabinet_count = 8, .nodes_per_cabinet = 1};
+  double packets_per_second = 0;
+  std::vector<Duration> delays;
+  for (int seed = 1; seed <= kSeedCount; ++seed) {
+    packets_per_second += SteadyChannel(seed, parameters).measure_cost()["packets"] / kSeedCount;
+    std::ranges::copy(SteadyChannel(seed, parameters).measure_segment_delays(200s), std::back_inserter(delays));
+  }
+  std::ranges::sort(delays);
+  const auto get_percentile = [&](std::size_t permille) { return delays[delays.size() * permille / 1000] / 1ms; };
+  fmt::print("packets/s={:.0f}, delays in ms: p50={} p90={} p99={} p99.9={}\n", packets_per_second, get_percentile(500), get_percentile(900), get_percentile(990), get_percentile(999));
 }
 
 TEST(ChannelMeasurement, DISABLED_PrintsFailoverDelayByPhase) {
