@@ -73,6 +73,29 @@ TEST(PathQueueMeterTest, QueueOfMinutesStaysAQueueUntilItIsThePath) {
   EXPECT_EQ(meter.measure_round_trip(330ms, kStartTime + 22min), 0ms);
 }
 
+TEST(CongestionMeterTest, RareSamplesShowTheWholeQueue) {
+  CongestionMeter meter;
+  for (int index = 0; index < 40; ++index) {
+    meter.record_queue_delay(index % 4, 400ms, kStartTime + index * 240ms);
+  }
+  EXPECT_GT(meter.get_delay(kStartTime + 39 * 240ms), 390ms);
+}
+
+TEST(CongestionTest, LinkThatBeginsBehindAFullQueueSeesItUnlessItIsLocal) {
+  for (const bool is_local : {false, true}) {
+    TestPath path({.delay = 215ms});
+    path.ends[0].link->set_local(is_local);
+    CongestionMeter& meter = path.ends[0].group.congestion;
+    for (int count = 0; count < 400; ++count) {
+      meter.record_queue_delay(1, 400ms, path.now, 30ms);
+      if (count < 10) meter.record_queue_delay(2, 400ms, path.now, 30ms);
+      path.send_message(Lane::kStream, "message");
+      path.run_for(50ms);
+    }
+    EXPECT_NEAR(to_seconds(meter.get_delay(path.now)), is_local ? 0 : 0.4, 0.03);
+  }
+}
+
 TEST(CongestionTest, PeerLearnsTheCongestionOfAProcess) {
   TestPath path;
   for (const LinkId id : {1, 2}) {

@@ -173,8 +173,9 @@ void Process::execute(SendMessage& effect, Thread thread) {
     return;
   }
   peers_[peer->address_] = peer;
-  state.links->use_link(peer->address_)
-      .queue_message(link::encode_message(std::move(effect)), get_local_time());
+  link::Link& link = state.links->use_link(peer->address_);
+  link.set_local(peer->info_.cabinet() == info_.cabinet());
+  link.queue_message(link::encode_message(std::move(effect)), get_local_time());
 }
 
 Task Process::create_delivery(Process& peer, pb::Message message, Thread thread) {

@@ -43,6 +43,7 @@ struct PeerState {
   NodeId id;
   Endpoint endpoint;
   bool is_learned = true;            // Known only from its own traffic, and forgotten when idle.
+  bool is_local = false;  // In the cabinet of this process.
   bool is_urgent = false;            // It has exchanged leases or logs with this process.
   std::unique_ptr<link::Link> link;  // Null while idle.
   MonotonicTime last_use_time = kDistantPast;
@@ -79,6 +80,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
     }
     const Endpoint endpoint(address, static_cast<std::uint16_t>(node.peer_port()));
     PeerState& peer = find_or_add_peer(node.id(), endpoint);
+    peer.is_local = !node.cabinet().empty() && node.cabinet() == options_.self.cabinet();
     const bool was_learned = std::exchange(peer.is_learned, false);
     if (std::exchange(peer.endpoint, endpoint) == endpoint || was_learned) return;
     associations_.remove_peer(peer.id);
@@ -197,6 +199,7 @@ class PeerTransport::Implementation : public std::enable_shared_from_this<Implem
       peer.link =
           std::make_unique<link::Link>(static_cast<link::LinkId>(generate_seed()), link_group_);
     }
+    peer.link->set_local(peer.is_local);
     peer.last_use_time = now;
     queue_flush(peer);
     return *peer.link;

@@ -21,7 +21,7 @@
 namespace vmesh::net {
 
 struct PeerTransportOptions {
-  pb::NodeInfo self;      // Only id, host and peer_port are used. Port 0 selects a free port.
+  pb::NodeInfo self;      // Only id, cabinet, host and peer_port are used. Port 0 is any free one.
   std::string bind_host;  // The address to send and receive on. Empty selects self.host.
   security::MutualTlsPointer credentials;  // Required. Of a node or a controller with self.id.
   // No traffic is exchanged with these ids. The transport adds those that controllers send it, and

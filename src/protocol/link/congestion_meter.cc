@@ -21,17 +21,19 @@ constexpr Duration kMinRoundTripPeriod = 10min;
 
 }  // namespace
 
-void CongestionMeter::record_queue_delay(LinkId link_id, Duration delay, MonotonicTime now) {
+void CongestionMeter::record_queue_delay(LinkId link_id, Duration delay, MonotonicTime now, Duration base_round_trip) {
   Sample& sample = samples_[link_id];
   sample.peak.add_sample(std::min(delay, kMaxDelay), now);
   sample.time = now;
+  sample.base_round_trip = base_round_trip;
   if (now - update_time_ < kUpdateInterval) return;
   const Duration elapsed = now - std::exchange(update_time_, now);
   std::erase_if(samples_,
                 [&](const auto& entry) { return now - entry.second.time > kSampleLifetime; });
   if (samples_.size() < kMinLinkCount) return;
   delays_.clear();
-  for (const auto& entry : samples_) delays_.push_back(entry.second.peak.get_delay(now));
+  // A link that has few packets, or loses many, has no shorter queue.
+  for (const auto& [id, link] : samples_) delays_.push_back(link.peak.get_delay(link.time));
   const auto tercile = delays_.begin() + (std::ssize(delays_) - 1) / 3;
   std::ranges::nth_element(delays_, tercile);
   if (*tercile > kHarmlessCongestionDelay && get_delay(now) <= kHarmlessCongestionDelay) {
@@ -45,21 +47,34 @@ void CongestionMeter::record_queue_delay(LinkId link_id, Duration delay, Monoton
   lasting_peak_.add_sample(std::min(*tercile, 2 * mean_delay_), now);
 }
 
+Duration CongestionMeter::get_max_base_round_trip(MonotonicTime now) const {
+  if (get_delay(now) <= kHarmlessCongestionDelay) return Duration::max();
+  Duration limit{};
+  for (const auto& [id, link] : samples_) limit = std::max(limit, link.base_round_trip);
+  return limit == Duration::zero() ? Duration::max() : limit;
+}
+
 bool CongestionMeter::is_report_outdated(MonotonicTime report_time, MonotonicTime now) const {
   return report_time < onset_time_ + kOnsetSpread && now < onset_time_ + kMaxReportWait;
 }
 
 Duration PathQueueMeter::measure_round_trip(Duration round_trip, MonotonicTime now) {
-  if (period_throttle_.try_acquire(now, kMinRoundTripPeriod)) {
+  if (!has_round_trip()) period_start_time_ = now;
+  if (now - period_start_time_ >= kMinRoundTripPeriod) {
+    period_start_time_ = now;
     previous_min_round_trip_ = std::exchange(min_round_trip_, Duration::max());
   }
   min_round_trip_ = std::min(min_round_trip_, round_trip);
-  const Duration delay = round_trip - std::min(min_round_trip_, previous_min_round_trip_);
+  const Duration delay = round_trip - get_base_round_trip();
   // One direction has no more delay than both. Any excess is the drift between the clocks.
   if (base_offset_ && static_cast<Timestamp>(offset_ - *base_offset_) > delay / 1ms) {
     base_offset_ = offset_ - delay / 1ms;
   }
   return delay;
+}
+
+Duration PathQueueMeter::get_base_round_trip() const {
+  return has_round_trip() ? std::min(min_round_trip_, previous_min_round_trip_) : Duration::zero();
 }
 
 Duration PathQueueMeter::measure_arrival(Timestamp send_time, MonotonicTime arrival_time) {

@@ -17,7 +17,11 @@ class CongestionMeter {
  public:
   static constexpr Duration kMaxDelay = 3s;
 
-  void record_queue_delay(LinkId link_id, Duration delay, MonotonicTime now);
+  // `base_round_trip` is that of the link without a queue, or 0 if it is unknown.
+  void record_queue_delay(LinkId link_id, Duration delay, MonotonicTime now, Duration base_round_trip = {});
+  // Returns the highest round trip that a new link can have without a queue. One that begins behind
+  // a full queue never sees it empty, and is taken to be no longer than the other links.
+  [[nodiscard]] Duration get_max_base_round_trip(MonotonicTime now) const;
   [[nodiscard]] Duration get_delay(MonotonicTime now) const {
     return std::max(peak_.get_delay(now), lasting_peak_.get_delay(now));
   }
@@ -34,6 +38,7 @@ class CongestionMeter {
   struct Sample {
     DecayingPeak peak{kLinkHalfLife};
     MonotonicTime time;
+    Duration base_round_trip{};
   };
 
   std::unordered_map<LinkId, Sample> samples_;  // Of the active links.
@@ -52,6 +57,11 @@ class PathQueueMeter {
  public:
   // Returns the delay in both directions. Call it after measure_arrival for the same packet.
   [[nodiscard]] Duration measure_round_trip(Duration round_trip, MonotonicTime now);
+  // Call before the first measure_round_trip, with CongestionMeter::get_max_base_round_trip.
+  void limit_base_round_trip(Duration limit) { previous_min_round_trip_ = limit; }
+  // 0 before the first round trip.
+  [[nodiscard]] Duration get_base_round_trip() const;
+  [[nodiscard]] bool has_round_trip() const { return min_round_trip_ != Duration::max(); }
   // Returns the delay from the peer, which shows a queue before any acknowledgement has passed it.
   [[nodiscard]] Duration measure_arrival(Timestamp send_time, MonotonicTime arrival_time);
   // The peer has another clock.
@@ -60,7 +70,7 @@ class PathQueueMeter {
  private:
   Duration min_round_trip_ = Duration::max();
   Duration previous_min_round_trip_ = Duration::max();
-  Throttle period_throttle_;
+  MonotonicTime period_start_time_;
   // Arrival time less send time: of the last packet, and of one that meets no queue.
   Timestamp offset_ = 0;
   std::optional<Timestamp> base_offset_;

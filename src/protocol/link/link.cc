@@ -75,6 +75,9 @@ void Link::handle_packet(std::string_view bytes, MonotonicTime arrival_time,
   const std::optional<Duration> round_trip = packet.ack && packet.ack->link_id == id_
                                                  ? handle_ack(*packet.ack, arrival_time)
                                                  : std::nullopt;
+  if (round_trip && !queue_meter_.has_round_trip()) {
+    queue_meter_.limit_base_round_trip(group_.congestion.get_max_base_round_trip(arrival_time));
+  }
   record_queue_delay(
       round_trip ? queue_meter_.measure_round_trip(*round_trip, arrival_time) : inbound_delay,
       arrival_time);
@@ -90,9 +93,7 @@ void Link::handle_packet(std::string_view bytes, MonotonicTime arrival_time,
     }
   }
   if (!is_stored) return;
-  const AckUrgency gap_urgency =
-      congestion_delay_ > kRelaxedCongestionDelay ? AckUrgency::kDelayed : AckUrgency::kImmediate;
-  ack_tracker_.record_packet(packet.header, urgency, gap_urgency, arrival_time);
+  ack_tracker_.record_packet(packet.header, urgency, get_repair_urgency(), arrival_time);
 }
 
 void Link::check_levels(ProtocolLevelRange peer_levels) const {
@@ -136,8 +137,8 @@ std::optional<Duration> Link::handle_ack(const AckFrame& ack, MonotonicTime arri
 
 // A rate controller that has drained the network's queue keeps the backlog here.
 void Link::record_queue_delay(Duration network_delay, MonotonicTime now) {
-  if (now - channel_message_time_ > kChannelMessageLifetime) return;
-  group_.congestion.record_queue_delay(id_, network_delay + get_backlog_delay(), now);
+  if (is_local_ || !queue_meter_.has_round_trip() || now - channel_message_time_ > kChannelMessageLifetime) return;
+  group_.congestion.record_queue_delay(id_, network_delay + get_backlog_delay(), now, queue_meter_.get_base_round_trip());
 }
 
 // The age of the backlog would also count the wait for a peer that is short of CPU time.
@@ -218,7 +219,7 @@ bool Link::write_packet(std::string& packet, MonotonicTime now) {
     last_probe_time_ = now;
     reserved_probe_time_ = group_.probe_time =
         std::clamp(group_.probe_time, now, now + kMaxProbeReservation) + kProbeSpacing;
-    sent.urgency = AckUrgency::kImmediate;
+    sent.urgency = get_repair_urgency();
   } else if (packet.size() == empty_size && ack_tracker_.get_deadline() > now) {
     // A probe goes last, because the kernel refuses the whole batch of an oversized packet.
     const auto probe_size = path_mtu_.take_probe(is_clean);
@@ -284,6 +285,11 @@ AckUrgency Link::write_shards(PacketDraft& draft, MonotonicTime now) {
   return loss_ratio > 0 && !has_backlog && group_.loss.has_only_isolated_losses()
              ? AckUrgency::kRelaxed
              : AckUrgency::kDelayed;
+}
+
+// Of the acknowledgement of a gap or a probe.
+AckUrgency Link::get_repair_urgency() const {
+  return congestion_delay_ > kRelaxedCongestionDelay ? AckUrgency::kRelaxed : AckUrgency::kImmediate;
 }
 
 // Redundant packets would then add to the cause.

@@ -64,6 +64,8 @@ class Link final : private LossDetector::Listener {
   [[nodiscard]] bool write_packet(std::string& packet, MonotonicTime now);
   // Drops stale messages. Call it instead of write_packet while no packet can be sent.
   void expire_messages(MonotonicTime now);
+  // A link within a cabinet passes no shared uplink, and so does not measure congestion.
+  void set_local(bool is_local) { is_local_ = is_local; }
   // The peer cannot decrypt the packets in flight.
   void abandon_packets() { loss_detector_.abandon_packets(); }
 
@@ -97,6 +99,7 @@ class Link final : private LossDetector::Listener {
   // MonotonicTime::max() if there is no shard that only time holds back. Disregards the pacer.
   [[nodiscard]] MonotonicTime get_shard_time() const;
   [[nodiscard]] Duration get_backlog_delay() const;  // Of Lane::kStream.
+  [[nodiscard]] AckUrgency get_repair_urgency() const;
   [[nodiscard]] bool is_stressed(MonotonicTime now) const;
   [[nodiscard]] Duration get_bulk_pause(MonotonicTime now) const;
   [[nodiscard]] MonotonicTime get_probe_time() const;
@@ -126,6 +129,7 @@ class Link final : private LossDetector::Listener {
   std::size_t unreported_bytes_ = 0;  // In flight since the last request for an immediate answer.
   MonotonicTime reserved_probe_time_ = kDistantPast;
   bool has_delivered_levels_ = false;
+  bool is_local_ = false;
   bool is_circuit_open_ = false;
 };
 
