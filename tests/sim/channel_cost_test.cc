@@ -233,16 +233,23 @@ TEST(ChannelMeasurement, DISABLED_PrintsCostByKind) {
 
 TEST(ChannelMeasurement, DISABLED_PrintsPacketsAndSegmentDelaysAtOnePercentLoss) {
   constexpr int kSeedCount = 10;
-  const Parameters parameters{.has_reference_network = true, .reorders_packets = false, .cabinet_count = 8, .nodes_per_cabinet = 1};
+  const Parameters parameters{.has_reference_network = true,
+                              .reorders_packets = false,
+                              .cabinet_count = 8,
+                              .nodes_per_cabinet = 1};
   double packets_per_second = 0;
   std::vector<Duration> delays;
   for (int seed = 1; seed <= kSeedCount; ++seed) {
     packets_per_second += SteadyChannel(seed, parameters).measure_cost()["packets"] / kSeedCount;
-    std::ranges::copy(SteadyChannel(seed, parameters).measure_segment_delays(200s), std::back_inserter(delays));
+    std::ranges::copy(SteadyChannel(seed, parameters).measure_segment_delays(200s),
+                      std::back_inserter(delays));
   }
   std::ranges::sort(delays);
-  const auto get_percentile = [&](std::size_t permille) { return delays[delays.size() * permille / 1000] / 1ms; };
-  fmt::print("packets/s={:.0f}, delays in ms: p50={} p90={} p99={} p99.9={}\n", packets_per_second, get_percentile(500), get_percentile(900), get_percentile(990), get_percentile(999));
+  const auto get_percentile = [&](std::size_t permille) {
+    return delays[delays.size() * permille / 1000] / 1ms;
+  };
+  fmt::print("packets/s={:.0f}, delays in ms: p50={} p90={} p99={} p99.9={}\n", packets_per_second,
+             get_percentile(500), get_percentile(900), get_percentile(990), get_percentile(999));
 }
 
 TEST(ChannelMeasurement, DISABLED_PrintsFailoverDelayByPhase) {

@@ -43,7 +43,7 @@ struct PeerState {
   NodeId id;
   Endpoint endpoint;
   bool is_learned = true;            // Known only from its own traffic, and forgotten when idle.
-  bool is_local = false;  // In the cabinet of this process.
+  bool is_local = false;             // In the cabinet of this process.
   bool is_urgent = false;            // It has exchanged leases or logs with this process.
   std::unique_ptr<link::Link> link;  // Null while idle.
   MonotonicTime last_use_time = kDistantPast;

@@ -21,7 +21,8 @@ constexpr Duration kMinRoundTripPeriod = 10min;
 
 }  // namespace
 
-void CongestionMeter::record_queue_delay(LinkId link_id, Duration delay, MonotonicTime now, Duration base_round_trip) {
+void CongestionMeter::record_queue_delay(LinkId link_id, Duration delay, MonotonicTime now,
+                                         Duration base_round_trip) {
   Sample& sample = samples_[link_id];
   sample.peak.add_sample(std::min(delay, kMaxDelay), now);
   sample.time = now;
@@ -41,7 +42,8 @@ void CongestionMeter::record_queue_delay(LinkId link_id, Duration delay, Monoton
   }
   peak_.add_sample(*tercile, now);
   // The sample that ends a silence does not stand for all of it.
-  const double weight = to_seconds(std::min(elapsed, kMaxSampleDuration)) / to_seconds(kMeanDuration);
+  const double weight =
+      to_seconds(std::min(elapsed, kMaxSampleDuration)) / to_seconds(kMeanDuration);
   const double decay = std::exp(-to_seconds(elapsed) / to_seconds(kMeanDuration));
   mean_delay_ = from_seconds(decay * to_seconds(mean_delay_) + weight * to_seconds(*tercile));
   lasting_peak_.add_sample(std::min(*tercile, 2 * mean_delay_), now);

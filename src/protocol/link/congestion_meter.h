@@ -18,7 +18,8 @@ class CongestionMeter {
   static constexpr Duration kMaxDelay = 3s;
 
   // `base_round_trip` is that of the link without a queue, or 0 if it is unknown.
-  void record_queue_delay(LinkId link_id, Duration delay, MonotonicTime now, Duration base_round_trip = {});
+  void record_queue_delay(LinkId link_id, Duration delay, MonotonicTime now,
+                          Duration base_round_trip = {});
   // Returns the highest round trip that a new link can have without a queue. One that begins behind
   // a full queue never sees it empty, and is taken to be no longer than the other links.
   [[nodiscard]] Duration get_max_base_round_trip(MonotonicTime now) const;

@@ -137,8 +137,11 @@ std::optional<Duration> Link::handle_ack(const AckFrame& ack, MonotonicTime arri
 
 // A rate controller that has drained the network's queue keeps the backlog here.
 void Link::record_queue_delay(Duration network_delay, MonotonicTime now) {
-  if (is_local_ || !queue_meter_.has_round_trip() || now - channel_message_time_ > kChannelMessageLifetime) return;
-  group_.congestion.record_queue_delay(id_, network_delay + get_backlog_delay(), now, queue_meter_.get_base_round_trip());
+  if (is_local_ || !queue_meter_.has_round_trip() ||
+      now - channel_message_time_ > kChannelMessageLifetime)
+    return;
+  group_.congestion.record_queue_delay(id_, network_delay + get_backlog_delay(), now,
+                                       queue_meter_.get_base_round_trip());
 }
 
 // The age of the backlog would also count the wait for a peer that is short of CPU time.
@@ -289,7 +292,8 @@ AckUrgency Link::write_shards(PacketDraft& draft, MonotonicTime now) {
 
 // Of the acknowledgement of a gap or a probe.
 AckUrgency Link::get_repair_urgency() const {
-  return congestion_delay_ > kRelaxedCongestionDelay ? AckUrgency::kRelaxed : AckUrgency::kImmediate;
+  return congestion_delay_ > kRelaxedCongestionDelay ? AckUrgency::kRelaxed
+                                                     : AckUrgency::kImmediate;
 }
 
 // Redundant packets would then add to the cause.

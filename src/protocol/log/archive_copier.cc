@@ -33,7 +33,8 @@ void ArchiveCopier::handle_message(const NodeId& source, const pb::Message& mess
 
 bool ArchiveCopier::is_archive_holder() const {
   return is_recovery_archive() ||
-         (is_merge_archive(config_) && !is_member(config_.membership(), environment_.context.get_node_id()));
+         (is_merge_archive(config_) &&
+          !is_member(config_.membership(), environment_.context.get_node_id()));
 }
 
 const RenditionStore* ArchiveCopier::find_ended_archive_store(LogNumber number) const {
@@ -101,10 +102,10 @@ std::vector<NodeId> ArchiveCopier::list_copied_archive_holders() const {
 }
 
 bool ArchiveCopier::has_incomplete_archive() const {
-    const auto is_incomplete = [&](ChannelId archive_id) {
-      const ArchiveCopier* archive = find_archive_(archive_id);
-      return archive != nullptr && archive->is_incomplete_copy();
-    };
+  const auto is_incomplete = [&](ChannelId archive_id) {
+    const ArchiveCopier* archive = find_archive_(archive_id);
+    return archive != nullptr && archive->is_incomplete_copy();
+  };
   return std::ranges::any_of(list_archive_ids(config_), is_incomplete);
 }
 

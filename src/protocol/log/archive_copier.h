@@ -16,8 +16,13 @@ class ArchiveCopier {
   using Finder = std::function<const ArchiveCopier*(ChannelId)>;
 
   // The references outlive this object.
-  ArchiveCopier(const ReplicaEnvironment& environment, const ReplicaLogs& logs, const ReplicaLifecycle& lifecycle, Backfill& backfill, Finder find_archive)
-      : environment_(environment), logs_(logs), lifecycle_(lifecycle), backfill_(backfill), find_archive_(std::move(find_archive)) {}
+  ArchiveCopier(const ReplicaEnvironment& environment, const ReplicaLogs& logs,
+                const ReplicaLifecycle& lifecycle, Backfill& backfill, Finder find_archive)
+      : environment_(environment),
+        logs_(logs),
+        lifecycle_(lifecycle),
+        backfill_(backfill),
+        find_archive_(std::move(find_archive)) {}
 
   // Requires is_archive_holder.
   void handle_message(const NodeId& source, const pb::Message& message);

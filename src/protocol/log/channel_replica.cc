@@ -76,13 +76,16 @@ ChannelReplica::ChannelReplica(Context& context, WalQueue& wal, RepairBudget& bu
       lifecycle_(environment_, logs_, config.id(), stored.header),
       frame_feed_(context, config.id(), logs_[kFrameLog]->get_records()),
       backfill_(environment_, logs_, budget),
-      archives_(environment_, logs_, lifecycle_, backfill_, [find_replica = std::move(find_replica)](ChannelId id) {
-        const ChannelReplica* replica = find_replica(id);
-        return replica == nullptr ? nullptr : &replica->archives_;
-      }),
+      archives_(environment_, logs_, lifecycle_, backfill_,
+                [find_replica = std::move(find_replica)](ChannelId id) {
+                  const ChannelReplica* replica = find_replica(id);
+                  return replica == nullptr ? nullptr : &replica->archives_;
+                }),
       needs_initial_backfill_(contains_node(config.membership().replicas(), context.get_node_id())),
       timer_(context.get_timers(), std::move(on_timeout)) {
-  environment_.get_learners = [this](LogNumber number) { return find_learners(config_, logs_, number); };
+  environment_.get_learners = [this](LogNumber number) {
+    return find_learners(config_, logs_, number);
+  };
   handle_config(config);
 }
 
@@ -499,8 +502,7 @@ pb::ReplicaStatus ChannelReplica::create_status(std::uint64_t request_token) con
   } else if (is_active()) {
     status.set_frame_age_ms(session_.get_frame_age() / 1ms);
     // Unlike readiness and repair, an operator also waits for space or for a silent survivor.
-    status.set_backfilling(is_backfilling() ||
-                           archives_.has_incomplete_archive());
+    status.set_backfilling(is_backfilling() || archives_.has_incomplete_archive());
   }
   if (request_token != 0) {
     status.set_cabinet(context_.get_settings().self.cabinet());

@@ -114,8 +114,8 @@ class ChannelReplica {
   std::map<NodeId, std::vector<Position>> earlier_tails_;  // From each peer's previous status.
   MonotonicTime single_frame_request_time_ = kDistantPast;
   std::uint64_t retirement_entry_number_ = 0;  // Of the snapshot of a retired generation's end.
-  MonotonicTime status_time_ = kDistantPast;         // Of the last one to the peers.
-  Duration status_interval_{};                       // What that one stated.
+  MonotonicTime status_time_ = kDistantPast;   // Of the last one to the peers.
+  Duration status_interval_{};                 // What that one stated.
   MonotonicTime unsteady_peer_time_ = kDistantPast;  // Of the last status that was not steady.
   MonotonicTime tick_time_ = kDistantPast;
   bool needs_tick_ = true;  // An input may have started work that handle_tick continues.

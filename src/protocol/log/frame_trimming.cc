@@ -16,7 +16,8 @@ constexpr std::size_t kMaxBackfillFrameBytes = 64 << 20;
 
 }  // namespace
 
-void trim_frames(const ReplicaLogs& logs, const std::map<LogNumber, PrimarySupervisor>& supervisors, Duration max_lag) {
+void trim_frames(const ReplicaLogs& logs, const std::map<LogNumber, PrimarySupervisor>& supervisors,
+                 Duration max_lag) {
   RecordLog& frames = logs[kFrameLog]->get_records();
   // A deposed primary can encode a second version only from frames that its successor has consumed.
   if (has_defect("zombie_primary") && frames.get_byte_count() <= kMaxBackfillFrameBytes) return;

@@ -34,7 +34,6 @@ bool is_commit_visible(const RecordLog& records, LogIndex index) {
          checkpoint.broadcast().ended() != previous.broadcast().ended();
 }
 
-
 }  // namespace
 
 // Primaries learn each commit of frames at once. Replicas do so only for the records that viewers

@@ -157,7 +157,8 @@ void ReplicaService::stage_archive(const pb::ChannelConfig& config, const pb::Me
 
 void ReplicaService::handle_message(const NodeId& source, pb::Message message) {
   if (ChannelReplica* replica = find_replica(message.channel_id())) {
-    const bool changes_estimate = replica->get_archives().is_recovery_archive() && message.log().has_copy_reply();
+    const bool changes_estimate =
+        replica->get_archives().is_recovery_archive() && message.log().has_copy_reply();
     replica->handle_message(source, std::move(message));
     if (changes_estimate) assign_disk_shares(list_disk_usages());
   }
@@ -415,7 +416,8 @@ RenditionView ReplicaService::view_rendition(LogId log_id) const {
   RenditionView view{.edge_index = store->get_live_edge().log_index(),
                      .listing_floor = store->get_archive().get_listing_floor()};
   if (replica->is_active()) view.pending_changes = store->find_pending_changes();
-  if (replica->is_active() || replica->get_archives().find_ended_archive_store(log_id.number) != nullptr) {
+  if (replica->is_active() ||
+      replica->get_archives().find_ended_archive_store(log_id.number) != nullptr) {
     view.live_edge = &store->get_live_edge();
   }
   return view;
@@ -442,8 +444,9 @@ std::vector<SegmentPointer> ReplicaService::list_open_parts(LogId log_id) const 
 const pb::Incarnations& ReplicaService::get_incarnations(ChannelId channel_id) const {
   const ChannelReplica* replica = find_replica(channel_id);
   // Without replicas no incarnation is renewed, and a final live edge needs none.
-  return replica == nullptr || replica->get_archives().is_recovery_archive() ? pb::Incarnations::default_instance()
-                                                              : replica->get_incarnations();
+  return replica == nullptr || replica->get_archives().is_recovery_archive()
+             ? pb::Incarnations::default_instance()
+             : replica->get_incarnations();
 }
 
 void ReplicaService::read_segment(SegmentKey key,

@@ -20,7 +20,8 @@ struct OrphanedFrameLog {
 class SessionMonitor {
  public:
   // The arguments outlive this object. `config` is always the replica's current one.
-  SessionMonitor(const Context& context, const pb::ChannelConfig& config, const ReplicaLogs& logs, PublisherRegistry& publishers)
+  SessionMonitor(const Context& context, const pb::ChannelConfig& config, const ReplicaLogs& logs,
+                 PublisherRegistry& publishers)
       : context_(context), config_(config), logs_(logs), publishers_(publishers) {}
 
   // Call when the replica becomes active.
@@ -41,7 +42,7 @@ class SessionMonitor {
   const pb::ChannelConfig& config_;
   const ReplicaLogs& logs_;
   PublisherRegistry& publishers_;
-  std::pair<std::uint64_t, std::uint64_t> last_frame_;     // Session and next_frame_index.
+  std::pair<std::uint64_t, std::uint64_t> last_frame_;  // Session and next_frame_index.
   MonotonicTime last_frame_time_;
   Position tracked_tail_;  // Of the frame log, at the last track_tail.
   // A peer's tail of the frame log, while the lease is vacant both there and here.

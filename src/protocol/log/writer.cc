@@ -31,8 +31,8 @@ constexpr Duration kJointExtension = 1s;
 constexpr double kUsedSlackRatio = 2.0 / 3;
 // Two of three acknowledgements are then lost for about one commit in 400.
 constexpr double kMaxUnrepairedLossRatio = 0.03;
-// With this much takeover slack, a repair delays no segment, so an append needs no parity. A primary
-// reads frames from one replica, and so waits for that replica's repair.
+// With this much takeover slack, a repair delays no segment, so an append needs no parity. A
+// primary reads frames from one replica, and so waits for that replica's repair.
 constexpr Duration kMinAheadChunkSlack = 60ms;
 constexpr Duration kMinAheadFrameSlack = 300ms;
 constexpr int kMaxEpochChangeCount = 8;
@@ -173,13 +173,16 @@ void Writer::send_batch() {
   }
   const bool is_reliable = needs_reliable_replies();
   // Two replicas commit these records, and the next append shows the third what it has lost.
-  const bool is_ahead = !is_reliable && get_slack() > (log_id_.number == kFrameLog ? kMinAheadFrameSlack : kMinAheadChunkSlack);
+  const bool is_ahead =
+      !is_reliable &&
+      get_slack() > (log_id_.number == kFrameLog ? kMinAheadFrameSlack : kMinAheadChunkSlack);
   for (const auto& [node_id, replica] : replicas_) {
     pb::Message message = create_append(replica);
     message.mutable_log()->mutable_append_request()->set_needs_reliable_reply(is_reliable);
     message.mutable_log()->mutable_append_request()->mutable_records()->Add(batch_.begin(),
                                                                             batch_.end());
-    context_.send(node_id, std::move(message), Lane::kStream, is_ahead ? Urgency::kAhead : Urgency::kAwaited);
+    context_.send(node_id, std::move(message), Lane::kStream,
+                  is_ahead ? Urgency::kAhead : Urgency::kAwaited);
     context_.get_liveness_sessions().handle_append(node_id);
   }
   if (uncommitted_.empty()) progress_time_ = context_.get_time();
