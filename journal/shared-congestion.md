@@ -52,7 +52,8 @@ The rules are in the [link's](../src/protocol/link/README.md#under-load) and the
 | A move waits for the replicas' reports | 6, 5, 8, now for 2 s without a commit, or `no_progress` |
 | Neither timeout applies while the replicas are congested | 0 in 6 |
 | A shorter wait: only a congested holder presumes that its peers are too | 2, 1, 3, 3, 3, 0 |
-| Silence on a busy link waits for a report as well | 0 in 18 |
+| Silence on a busy link waits for a report as well | 0 in 20; then 5, when one holder gave up just before it measured the queue |
+| A holder waits longer after a jump of any round trip | 0 in 9 |
 
 **Wrong guess:** that packets trickle through such a limit, so that the delay shows as it grows. The kernel passes a batch of 64 KB whole, and then nothing for 650 ms. The first sign is silence.
 

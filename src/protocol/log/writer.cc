@@ -319,13 +319,23 @@ void Writer::schedule_timeout() {
       std::min(batch_deadline_, std::max(time, timeout_time_ + kUrgentHeartbeatInterval)));
 }
 
+// A round trip that has just jumped, on any link, may be the first sign of a shared queue.
+Duration Writer::get_queue_onset_delay() const {
+  Duration variation{};
+  for (const auto& [node_id, replica] : replicas_) {
+    variation = std::max(variation, context_.get_link(node_id).round_trip_variation);
+  }
+  const Duration lease_duration = context_.get_settings().lease_duration;
+  return std::clamp(8 * variation - lease_duration / 2, {}, lease_duration);
+}
+
 void Writer::handle_timeout() {
   // After a stall of this process, replies may be waiting. The next timeout then decides.
   const Duration stall_duration = context_.get_time() -
                                   std::exchange(timeout_time_, context_.get_time()) -
                                   kUrgentHeartbeatInterval;
   if (!has_ended()) {
-    if (get_renewal_age() - std::max(stall_duration, {}) >=
+    if (get_renewal_age() - std::max(stall_duration, get_queue_onset_delay()) >=
             context_.get_settings().lease_duration + kSuspensionTimeout &&
         !ignores_deposition()) {
       context_.report(

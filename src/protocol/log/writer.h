@@ -108,6 +108,7 @@ class Writer final : public LeaseHolder {
   void detach_lease();
   // Returns the time since a quorum's renewal, less what the replicas add to the lease.
   [[nodiscard]] Duration get_renewal_age() const;
+  [[nodiscard]] Duration get_queue_onset_delay() const;
   [[nodiscard]] Duration get_slack() const;
   // True unless every replica has recently answered, over a link with little loss.
   [[nodiscard]] bool needs_reliable_replies() const;
