@@ -113,7 +113,6 @@ struct Plan {
   double zipf_exponent = 0;
   Seconds join_interval_s = 0;    // Between the joins of a channel's probes.
   Seconds sample_interval_s = 0;  // Between their requests for a retained segment.
-  bool probes_back_off = false;
   std::string history_path;
   std::string traffic_path;
   std::string source_address;  // Of viewers and probes. Empty lets the kernel choose.
@@ -129,8 +128,8 @@ struct Plan {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, start_monotonic_s, duration_s, end_s,
                                    overload_start_s, zipf_exponent, join_interval_s,
-                                   sample_interval_s, probes_back_off, history_path, traffic_path,
-                                   source_address, nodes, local_nodes, local_join_fraction,
-                                   probe_nodes, channels, viewer_groups, audiences, faults)
+                                   sample_interval_s, history_path, traffic_path, source_address,
+                                   nodes, local_nodes, local_join_fraction, probe_nodes, channels,
+                                   viewer_groups, audiences, faults)
 
 }  // namespace vmesh::bench

@@ -6,7 +6,6 @@ namespace {
 constexpr Seconds kHedgeDelay = 0.3;
 // While neither node delivers, the older one is replaced this often.
 constexpr Seconds kRotationInterval = 0.7;
-constexpr Seconds kMaxBackoff = 6;
 constexpr Seconds kRequestTimeout = 8;
 constexpr Seconds kListingInterval = 0.5;
 constexpr Seconds kListingTimeout = 2;
@@ -94,8 +93,7 @@ void Probe::start_requester(Requester& requester, const std::string& avoided_hos
   requester.client.cancel();
   requester.endpoint = {node.host, node.http_port};
   requester.is_active = true;
-  requester.retry_timer.schedule_after(std::min(0.02 * requester.failure_count, 0.25) +
-                                       (requester.failure_count > 0 ? get_backoff() : 0));
+  requester.retry_timer.schedule_after(std::min(0.02 * requester.failure_count, 0.25));
 }
 
 void Probe::return_to_probe_node(Requester& requester) const {
@@ -234,8 +232,7 @@ void Probe::handle_hedge_timer() {
   time += kHedgeDelay;
   if (other.is_active) {
     const Seconds progress_time = other.client.get_progress_time();
-    time = std::max(
-        {time, progress_time + kHedgeDelay, hedge_time_ + kRotationInterval + get_backoff()});
+    time = std::max({time, progress_time + kHedgeDelay, hedge_time_ + kRotationInterval});
   }
   // The due time changes when a broadcaster starts an unplanned session.
   if (now < time) return hedge_timer_.schedule_at(std::min(time, now + kSegmentDuration));
@@ -283,12 +280,6 @@ bool Probe::has_listed_segment() const {
 
 bool Probe::is_behind() const {
   return next_sequence_ >= 0 && context_.loop.get_time() > get_due_time() + kSegmentDuration;
-}
-
-Seconds Probe::get_backoff() const {
-  if (!context_.plan.probes_back_off) return 0;
-  const Seconds overdue = context_.loop.get_time() - std::max(get_due_time(), arrival_time_);
-  return std::clamp(overdue - kSegmentDuration, 0.0, kMaxBackoff);
 }
 
 Probe::Requester& Probe::get_other(const Requester& requester) {

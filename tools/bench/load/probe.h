@@ -72,9 +72,6 @@ class Probe {
   void poll_next_name(const Endpoint& endpoint);
   [[nodiscard]] bool has_listed_segment() const;
   [[nodiscard]] bool is_behind() const;
-  // Returns the least time between two changes of node. It is 0 unless the plan lets probes back
-  // off.
-  [[nodiscard]] Seconds get_backoff() const;
   [[nodiscard]] Url get_playlist_url(const Requester& requester) const;
   [[nodiscard]] Requester& get_other(const Requester& requester);
   [[nodiscard]] Seconds get_due_time() const;

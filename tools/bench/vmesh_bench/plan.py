@@ -209,7 +209,6 @@ def create_plans(
             "zipf_exponent": scenario["popularity"]["zipf_exponent"],
             "join_interval_s": scenario["probes"]["join_interval_s"],
             "sample_interval_s": scenario["probes"]["sample_interval_s"],
-            "probes_back_off": scenario["probes"]["back_off"],
             "source_address": format_address(network, len(plans)) if is_local else "",
             "local_nodes": [],
             "probe_nodes": [],

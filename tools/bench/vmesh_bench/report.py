@@ -121,8 +121,6 @@ def list_notes(history: History) -> list[str]:
         for key in PROBE_INTERVAL_KEYS
         if (value := history.scenario["probes"][key]) != 1
     ]
-    if history.scenario["probes"]["back_off"]:
-        notes.append("probes: back off once a segment is 2 s late")
     if not history.scenario["probes"]["enabled"]:
         notes.append("probes: none, so only acknowledgements and leases are checked")
     if history.scenario["duration_s"] <= RETENTION_S:

@@ -102,9 +102,6 @@ SUBJECT = {
 PROBE_INTERVAL_KEYS = ("join_interval_s", "sample_interval_s", "status_interval_s")
 PROBES = {
     "enabled": allow_missing(expect_boolean(), True),
-    # It lightens a collapse, and so is off; use it to find whether the probes sustain one. See
-    # journal/overload-scenarios.md.
-    "back_off": FLAG,
     **dict.fromkeys(PROBE_INTERVAL_KEYS, allow_missing(expect_number(1, 3600), 1)),
 }
 CHURN = {
