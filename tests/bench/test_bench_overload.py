@@ -84,9 +84,16 @@ def test_timeout_and_other_errors_are_unanswered_joins():
 @pytest.mark.parametrize(("is_allowed", "expected_count"), [(False, 1), (True, 0)])
 def test_close_before_the_handshake_needs_the_stated_limit(is_allowed, expected_count):
     builder = create_history()
-    builder.document["overload"]["allows_closed_handshakes"] = is_allowed
+    builder.document["allows_closed_handshakes"] = is_allowed
     builder.add_failure("join", 0, 30, code="closed_in_handshake")
     assert measure_overload(builder)["max_violations"] == expected_count
+
+
+def test_close_before_the_handshake_without_overload_violates_p15():
+    builder = HistoryBuilder()
+    builder.document["allows_closed_handshakes"] = True
+    builder.add_failure("join", 0, 30, code="closed_in_handshake")
+    assert builder.create_report()["violation_counts"] == {"P15": 1}
 
 
 def test_only_the_leases_of_a_lost_node_may_move():

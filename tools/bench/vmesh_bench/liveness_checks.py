@@ -174,13 +174,10 @@ def index_impaired_hosts(timeline: Timeline) -> dict[str, IntervalSet]:
 
 def is_handshake_refusal(scenario: Json, failure: Json) -> bool:
     """P10's limit: past its budget of handshakes, a node closes a connection before that."""
-    overload = scenario["overload"]
     return bool(
-        overload
-        and overload["allows_closed_handshakes"]
+        scenario["allows_closed_handshakes"]
         and failure["code"] == "closed_in_handshake"
         and failure["duration_s"] <= JOIN_LIMIT_S
-        and overload["start_s"] <= failure["time_s"] <= overload["end_s"] + OVERLOAD_RETURN_S
     )
 
 
@@ -311,6 +308,12 @@ def check_shedding(timeline: Timeline) -> Violations:
         busy.append((scenario["overload"]["start_s"], scenario["overload"]["end_s"]))
     excused = IntervalSet([(start_s, end_s + OVERLOAD_RETURN_S) for start_s, end_s in busy])
     refusals: list[Json] = [item for item in history["failure"] if item["code"] in OVERLOAD_CODES]
+    impaired = index_impaired_hosts(timeline)
+    refusals += [
+        item
+        for item in history["failure"]
+        if is_handshake_refusal(scenario, item) and item["time_s"] not in impaired[item["host"]]
+    ]
     reported = set()
     for item in history["session"]:
         if item["outcome"] == "refused" and item["time_s"] not in excused:

@@ -215,7 +215,6 @@ OVERLOAD = {
     "fall_s": POSITIVE,
     "end_s": POSITIVE,
     "capacity_viewers": allow_missing(NUMBER, 0),
-    "allows_closed_handshakes": FLAG,
     "pass": allow_missing(
         expect_object({key: allow_missing(NUMBER) for key in OVERLOAD_PASS_KEYS}), {}
     ),
@@ -236,6 +235,7 @@ SCENARIO = {
     "viewers": allow_missing(expect_list(expect_object(VIEWER)), []),
     "surges": allow_missing(expect_list(expect_object(SURGE)), []),
     "faults": allow_missing(expect_list(expect_object(FAULT)), []),
+    "allows_closed_handshakes": FLAG,
     "overload": allow_missing(expect_object(OVERLOAD)),
     "pass": allow_missing(expect_object({key: allow_missing(NUMBER) for key in PASS_KEYS}), {}),
 }
