@@ -334,6 +334,44 @@ TEST(RelayTreeTest, KeepsMessageRateAndAsksNoReplicaWhileRelaysAreCongested) {
   EXPECT_LT(measure_fallback(network), kMaxFallbackDuration);
 }
 
+void set_processing_delay(TestNetwork& network, Duration delay) {
+  for (const NodeId& node_id : network.get_node_ids()) {
+    network.get_node(node_id).context.set_link_source([delay](const NodeId&) {
+      return LinkEstimate{.round_trip = 10ms, .processing_delay = delay};
+    });
+  }
+}
+
+TEST(RelayTreeTest, SendsNoMoreMessagesWhileEveryNodeLacksCpuTime) {
+  TestNetwork network(12, 3);
+  const std::vector<NodeId> node_ids = network.get_node_ids();
+  const auto count_messages = [&] {
+    network.message_count = 0;
+    for (int index = 0; index < 10; ++index) {
+      for (const NodeId& node_id : node_ids) network.watch_segment(node_id, 1);
+      network.run_for(index % 2 == 0 ? 1200ms : 2800ms);
+      network.save_segments();
+    }
+    return network.message_count;
+  };
+  network.save_segments();
+  count_messages();
+  const int healthy_count = count_messages();
+  set_processing_delay(network, 400ms);
+  network.max_jitter = 700ms;
+  EXPECT_LE(count_messages(), healthy_count);
+}
+
+TEST(RelayTreeTest, SubscribesToOneSourceUnderLoadAndStillReplacesIt) {
+  TestNetwork network(4, 3);
+  network.save_segments();
+  set_processing_delay(network, 150ms);
+  EXPECT_LT(network.measure_delivery({"c3-n2"}), 20ms);
+  EXPECT_EQ(network.event_counts["stream_opened"], 2);  // At the edge and its first relay.
+  network.dead_nodes = {"c3-n0"};
+  EXPECT_LT(network.measure_delivery({"c3-n2"}), 1s);
+}
+
 TEST(RelayTreeTest, FallsBackToReplicasWhenCongestedRelaysDie) {
   TestNetwork network(4, 3);
   network.save_segments();

@@ -122,8 +122,7 @@ std::ptrdiff_t SegmentFetcher::count_free_slots() const {
 
 bool SegmentFetcher::advance_fetch(MediaId media_id, Fetch& fetch) {
   const bool is_pending = is_attempt_pending(media_id, fetch);
-  if (is_pending && timer_.is_due(fetch.attempt_time + kProbeDelay))
-    upstream_.probe_link(fetch.token);
+  if (is_pending && timer_.is_due(get_probe_time(fetch))) upstream_.probe_link(fetch.token);
   if (is_pending && !is_attempt_overdue(fetch)) return true;
 
   std::vector<const Upstream::Link*> links = list_candidates(fetch);
@@ -172,6 +171,10 @@ bool SegmentFetcher::is_attempt_pending(MediaId media_id, const Fetch& fetch) co
          (!fetch.awaits_push || Upstream::will_push(*link, number_, media_id));
 }
 
+MonotonicTime SegmentFetcher::get_probe_time(const Fetch& fetch) const {
+  return fetch.attempt_time + kProbeDelay + upstream_.get_load_allowance();
+}
+
 bool SegmentFetcher::is_attempt_overdue(Fetch& fetch) {
   const Upstream::Link& link = *upstream_.find_link(fetch.token);
   fetch.link_was_silent |= link.is_silent;
@@ -186,7 +189,7 @@ bool SegmentFetcher::is_attempt_overdue(Fetch& fetch) {
     timeout = std::max(timeout,
                        std::clamp(2 * transfer_duration_, kMinAttemptTimeout, kMaxAttemptTimeout));
   }
-  return timer_.is_due(fetch.attempt_time + timeout);
+  return timer_.is_due(fetch.attempt_time + timeout + upstream_.get_load_allowance());
 }
 
 std::size_t SegmentFetcher::estimate_size(MediaId media_id) const {
@@ -222,7 +225,7 @@ void SegmentFetcher::start_attempt(MediaId media_id, Fetch& fetch, const Upstrea
   request.mutable_fetch_request()->set_token(link.token);
   set_media_id(*request.mutable_fetch_request(), media_id);
   upstream_.send_request(link, number_, std::move(request));
-  std::ignore = timer_.is_due(fetch.attempt_time + kProbeDelay);
+  std::ignore = timer_.is_due(get_probe_time(fetch));
 }
 
 void SegmentFetcher::finish_fetch(FetchResult result) {

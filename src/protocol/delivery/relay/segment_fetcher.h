@@ -74,6 +74,7 @@ class SegmentFetcher {
   void await_push(MediaId media_id, Fetch& fetch);
   // True if the link of the current attempt may still deliver.
   [[nodiscard]] bool is_attempt_pending(MediaId media_id, const Fetch& fetch) const;
+  [[nodiscard]] MonotonicTime get_probe_time(const Fetch& fetch) const;
   // Requires is_attempt_pending.
   [[nodiscard]] bool is_attempt_overdue(Fetch& fetch);
   [[nodiscard]] std::size_t estimate_size(MediaId media_id) const;

@@ -172,7 +172,7 @@ bool Stream::has_demand() const {
 
 bool Stream::is_segment_overdue() {
   const Duration interval = live_edge_ && has_parts(*live_edge_) ? kPartTarget : kTargetDuration;
-  const MonotonicTime due_time = advance_time_ + interval;
+  const MonotonicTime due_time = advance_time_ + interval + upstream_.get_load_allowance();
   return context_.get_time() < due_time + kMaxProbedLateness && needs_segments() &&
          timer_.is_due(due_time + kMinProbedLateness);
 }

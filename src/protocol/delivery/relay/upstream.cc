@@ -25,6 +25,9 @@ constexpr Duration kMaxBusyDelay = 10s;
 constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kHandshakePollInterval = 50ms;
 constexpr int kMaxBackoffFactor = 16;
+constexpr Duration kModerateLoadDelay = 100ms;
+// Half of a subscription's lifetime, since a probe also renews it.
+constexpr Duration kMaxAllowance = 4s;
 // Stricter than being unhealthy, which a busy uplink also causes. Leaves that then returned to the
 // relay would overload it.
 constexpr Duration kFeederTimeout = 850ms;
@@ -44,9 +47,21 @@ constexpr Duration kFeederRetryInterval = 10s;
 
 bool has_role(const Upstream::Link& link, Source::Role role) { return link.source.role == role; }
 
+// Returns for how much longer a source may be late at `load_delay`. The waits of a thread that
+// lacks CPU time come in bursts, of several times its recent peak.
+Duration compute_allowance(Duration load_delay) {
+  const Duration excess = std::max(load_delay - kModerateLoadDelay, Duration::zero());
+  return std::min(load_delay + 4 * excess, kMaxAllowance);
+}
+
 // Probes at shorter intervals would add to the queues that delay the link.
 Duration get_probe_spacing(const LinkEstimate& link) {
-  return 2 * std::max(link.round_trip, link.get_load_delay());
+  return std::min(2 * std::max(link.round_trip, compute_allowance(link.get_load_delay())),
+                  kMaxAllowance);
+}
+
+Duration get_silence_timeout(const LinkEstimate& link) {
+  return std::max(get_reply_timeout(link), compute_allowance(link.get_load_delay()));
 }
 
 // Smaller changes travel with the next barrier or renewal.
@@ -176,7 +191,10 @@ bool Upstream::select_sources() {
     } else if (link.token == push_token_) {
       link.demand = {demand_.notice_mask, demand_.push_mask, accepts_feeder};
     } else if (link.is_enabled) {
-      link.demand = {demand_.notice_mask};
+      // Under load, no redundant subscription grows. Each would open streams up the tree.
+      const LogMask allowed_mask =
+          load_delay_ > kModerateLoadDelay ? link.demand.notice_mask : ~LogMask{0};
+      link.demand = {demand_.notice_mask & allowed_mask};
     }
   }
   return has_enabled_link;
@@ -240,6 +258,8 @@ bool Upstream::will_push(const Link& link, LogNumber number, MediaId media_id) {
   return contains_log(link.sent_demand.push_mask, number) && first_id && *first_id <= media_id;
 }
 
+Duration Upstream::get_load_allowance() const { return compute_allowance(load_delay_); }
+
 Upstream::Link Upstream::create_link(Source source, std::uint64_t token) const {
   return {std::move(source), token, std::vector<Progress>(renditions_.size())};
 }
@@ -273,7 +293,8 @@ void Upstream::update_backoff() {
   if (timeouts.empty()) return;
   std::ranges::sort(timeouts);
   std::ranges::sort(load_delays);
-  backoff_factor_ = std::min(kMaxBackoffFactor, static_cast<int>(timeouts[rank] / kMinReplyTimeout));
+  backoff_factor_ =
+      std::min(kMaxBackoffFactor, static_cast<int>(timeouts[rank] / kMinReplyTimeout));
   load_delay_ = std::min(kMaxRetryInterval, load_delays[rank]);
 }
 
@@ -282,7 +303,7 @@ void Upstream::update_health(Link& link) {
   const MonotonicTime now = context_.get_time();
   link.is_silent = link.unanswered_since &&
                    timer_.is_due(*link.unanswered_since +
-                                 get_reply_timeout(context_.get_link(link.source.node_id)));
+                                 get_silence_timeout(context_.get_link(link.source.node_id)));
   // Leaving a source for a slow handshake would start more handshakes.
   if (link.is_silent && !link.unresponsive_since && context_.is_connecting(link.source.node_id)) {
     link.is_silent = timer_.is_due(now + kHandshakePollInterval);
@@ -305,8 +326,8 @@ bool Upstream::is_lagging(const Link& link) {
     Duration tolerance =
         contains_log(link.sent_demand.push_mask, number) ? kLagTolerance : kRedundantLagTolerance;
     if (progress.next_log_index == 0) tolerance = kFirstNoticeTolerance;
-    deadline =
-        std::min(deadline, *progress.lagging_since + tolerance * backoff_factor_ + load_delay_);
+    deadline = std::min(
+        deadline, *progress.lagging_since + tolerance * backoff_factor_ + get_load_allowance());
   }
   if (deadline == MonotonicTime::max() || !timer_.is_due(deadline)) return false;
   Duration round_trip_time{};
@@ -425,7 +446,8 @@ bool Upstream::is_probe_due(const Link& link) {
   }
   return link.demand.notice_mask != 0 &&
          timer_.is_due(std::max(link.probe_time + kIdleProbeInterval,
-                                link.announcement_time + kAnnouncementTimeout),
+                                link.announcement_time + kAnnouncementTimeout) +
+                           get_load_allowance(),
                        kRenewalSlack);
 }
 

@@ -106,6 +106,8 @@ class Upstream {
   // The delay that a shortage of CPU time or a shared queue adds on the way to every regular
   // source.
   [[nodiscard]] Duration get_load_delay() const { return load_delay_; }
+  // For how much longer a notice or a segment may then be late before anything is asked again.
+  [[nodiscard]] Duration get_load_allowance() const;
 
  private:
   struct Rendition {
