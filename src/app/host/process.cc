@@ -62,6 +62,7 @@ Process::Process(const ProcessConfig& config, std::string thread_name, Duration 
       signals_(get_io_context(), SIGINT, SIGTERM, SIGHUP) {
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
   static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
+  retain_freed_memory();
   wait_for_signal();
   metrics_.add_counter("process_cpu_seconds_total", "User and system CPU time.",
                        [] { return to_seconds(read_cpu_time(CLOCK_PROCESS_CPUTIME_ID)); });

@@ -1,5 +1,6 @@
 #include "system/system.h"
 
+#include <malloc.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -33,6 +34,12 @@ std::size_t fit_descriptor_share(std::size_t count, std::size_t divisor) {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
   return std::min<std::size_t>(count, limit.rlim_cur / divisor);
+}
+
+void retain_freed_memory() {
+  constexpr int kMinMappedSize = 8 << 20;
+  mallopt(M_MMAP_THRESHOLD, kMinMappedSize);
+  mallopt(M_TRIM_THRESHOLD, 2 * kMinMappedSize);
 }
 
 std::uint64_t raise_descriptor_limit() {

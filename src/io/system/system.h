@@ -24,6 +24,10 @@ inline constexpr int kEncoderNiceIncrement = 3;
 // Raises the nice value of the calling thread.
 void lower_thread_priority(int nice_increment);
 
+// Lets each heap keep up to 16 MiB for the next segments. Otherwise their pages are unmapped and
+// faulted in again, which takes up to an eighth of a relay's CPU time.
+void retain_freed_memory();
+
 // Raises the soft RLIMIT_NOFILE, which child processes inherit, to the hard one. Returns the
 // resulting limit.
 std::uint64_t raise_descriptor_limit();
