@@ -38,6 +38,22 @@ TEST_F(RestartTest, SessionContinuesAfterRestart) {
   EXPECT_TRUE(node.segments.contains({{kChannelId, kSourceLog}, 0}));
 }
 
+// A rebuilt store would otherwise place the generation again, and repeat its segment numbers.
+TEST_F(RestartTest, ReplicaWithoutASavedDirectoryKnowsThatItsGenerationWasInitialized) {
+  send_frames(20);
+  config.set_initialized(false);
+  config.set_version(0);
+  restart_process("a");
+  advance_time(500ms);
+  deliver_input("a", ViewerRequest{.request_id = 1,
+                                   .kind = ViewerRequest::Kind::kSegment,
+                                   .channel = "live",
+                                   .rendition = "source",
+                                   .sequence = 0});
+  advance_time(500ms);
+  EXPECT_EQ(node.viewer_response.status, 200);
+}
+
 TEST_F(RestartTest, DiskWithoutEvidenceDoesNotVote) {
   node.evidence = {};
   EXPECT_FALSE(votes_after_restart());

@@ -83,7 +83,11 @@ bool ReplicaLifecycle::handle_config(const pb::ChannelConfig& config) {
   const bool becomes_intact =
       !intact_ && is_excluded(config.membership(), self) &&
       config.membership().joining_process_token() == context_.get_process_token();
+  // The directory is saved later. A rebuilt store must learn that this generation has issued
+  // segment numbers, so the header precedes its first record.
+  const bool starts_generation = config.initialized() && !config_.initialized();
   config_ = config;
+  if (is_unchanged && starts_generation) write_header();
   if (becomes_intact) {
     intact_ = true;
     state_entry_number_ = environment_.wal.get_last_entry_number() + 1;
