@@ -90,6 +90,21 @@ TEST_F(ChannelUpdateTest, EtagSurvivesARepairButNoNewCreation) {
             "precondition_failed");
 }
 
+TEST_F(ChannelUpdateTest, OutdatedEtagPreventsADeletionAnEndAndARotation) {
+  const std::string outdated = update_channel(json::object())["etag"];
+  const std::string current = update_channel({{"priority", "high"}})["etag"];
+  const pb::ChannelConfig before = cluster.get_stored_config("final");
+  for (const Kind kind : {Kind::kEndBroadcast, Kind::kRotateKey, Kind::kDeleteChannel}) {
+    EXPECT_EQ(send_request({.kind = kind, .channel = "final", .if_match = outdated}).status, 412);
+  }
+  const pb::ChannelConfig after = cluster.get_stored_config("final");
+  EXPECT_EQ(after.stream_key_hash(), before.stream_key_hash());
+  EXPECT_EQ(after.end_count(), before.end_count());
+  execute_request(
+      {.kind = Kind::kDeleteChannel, .channel = "final", .if_match = outdated + ",\t" + current});
+  EXPECT_TRUE(cluster.get_stored_config("final").deleted());
+}
+
 TEST_F(ChannelUpdateTest, SuspensionIsNotConfirmedWithoutAQuorumOfReplicas) {
   const pb::Membership membership = cluster.get_stored_config("final").membership();
   for (const int index : {0, 1})
@@ -98,6 +113,17 @@ TEST_F(ChannelUpdateTest, SuspensionIsNotConfirmedWithoutAQuorumOfReplicas) {
   const TestCluster::Reply reply = send_request(create_update({{"suspended", true}}));
   EXPECT_EQ(reply.status, 503);
   EXPECT_THAT(reply.body["message"], HasSubstr("etcd has the update"));
+}
+
+TEST_F(ChannelUpdateTest, AnotherControllerFinishesAChangeOfTheLadder) {
+  cluster.start_request("c2-controller", create_update({{"low_latency", true}}));
+  const auto is_initialized = [&] { return cluster.get_stored_config("final").initialized(); };
+  ASSERT_TRUE(cluster.wait_until([&] { return !is_initialized(); }, 5s));
+  cluster.set_paused("c2-controller", true);
+  // The stand-ins end no broadcast, so 12 s of this are the timeout for the voters.
+  ASSERT_TRUE(cluster.wait_until(is_initialized, 20s));
+  EXPECT_EQ(cluster.get_stored_config("final").generation(), 1);
+  EXPECT_TRUE(cluster.get_stored_config("final").low_latency());
 }
 
 TEST_F(ChannelUpdateTest, RestoreUndoesNoUpdate) {

@@ -137,8 +137,11 @@ std::optional<AdminReply> ChannelCreator::advance_creation(AdminOperation& opera
 std::optional<AdminReply> ChannelCreator::await_replicas(AdminOperation& operation,
                                                          const pb::ChannelRecord& stored) {
   const pb::ChannelConfig& config = stored.config();
-  if (std::exchange(operation.placement_id, config.id()) != config.id())
+  if (std::exchange(operation.placement_id, config.id()) != config.id()) {
+    // Another operation wrote this placement, whose replicas get the whole timeout.
     operation.active_ids.clear();
+    operation.placement_time = context_.get_time();
+  }
   std::set<NodeId> inactive;
   for (const NodeId& node_id : config.membership().replicas()) {
     if (!operation.active_ids.contains(node_id) &&
@@ -173,8 +176,7 @@ std::optional<AdminReply> ChannelCreator::await_replicas(AdminOperation& operati
         return std::nullopt;
       }
     }
-    const bool changes_ladder =
-        !config.archives().empty() && is_retired(*config.archives().rbegin());
+    const bool changes_ladder = is_changing_ladder(config);
     *record.mutable_config()->mutable_archives() = finished.config().archives();
     record.mutable_config()->set_initialized(true);
     record.set_recovering(false);

@@ -18,6 +18,12 @@ inline constexpr int kMaxArchiveCount = 8;
   return archive.end_count() != 0;
 }
 
+// True between the two writes of a change of the ladder.
+[[nodiscard]] inline bool is_changing_ladder(const pb::ChannelConfig& config) {
+  return !config.initialized() && !config.archives().empty() &&
+         is_retired(*config.archives().rbegin());
+}
+
 // Places a new channel, or the next generation of one, and initializes it.
 class ChannelCreator {
  public:

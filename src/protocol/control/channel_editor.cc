@@ -24,6 +24,15 @@ bool restricts_access(Setting setting) {
          setting == pb::SettingStamp::SETTING_PLAYBACK;
 }
 
+// Must precede each write, since an update may come between two attempts.
+std::optional<AdminReply> check_precondition(const ControlRequest& request,
+                                             const pb::ChannelConfig& config) {
+  if (matches_etag(request.if_match, config)) return std::nullopt;
+  return create_error_reply(
+      412, Error("precondition_failed", "If-Match is {:.80}, but channel={} has the ETag {}",
+                 request.if_match, request.channel, compute_etag(config)));
+}
+
 RepairStep describe_update(const ChannelUpdate& update, const pb::ChannelConfig& config) {
   const nlohmann::json values = describe_settings(config);
   std::vector<std::string> fields;
@@ -56,11 +65,7 @@ std::optional<AdminReply> ChannelEditor::advance_update(AdminOperation& operatio
     } catch (const Error& error) {
       return create_error_reply(400, error);
     }
-    if (!matches_etag(request.if_match, config)) {
-      return create_error_reply(
-          412, Error("precondition_failed", "If-Match is {:.80}, but channel={} has the ETag {}",
-                     request.if_match, request.channel, compute_etag(config)));
-    }
+    if (auto refusal = check_precondition(request, config)) return refusal;
     operation.needs_quorum = std::ranges::any_of(update.settings, restricts_access);
     if (!update.settings.empty()) {
       pb::ChannelRecord record = *stored;
@@ -89,10 +94,9 @@ std::optional<AdminReply> ChannelEditor::advance_end(AdminOperation& operation,
   const auto archive =
       std::ranges::find(archives, operation.target->config().id(), &pb::ArchivedGeneration::id);
   operation.is_done |= archive != archives.end() && is_retired(*archive) && config.initialized();
-  if (!operation.is_done && !config.initialized() && !archives.empty() &&
-      is_retired(*archives.rbegin()))
-    return std::nullopt;
+  if (!operation.is_done && is_changing_ladder(config)) return std::nullopt;
   if (!operation.is_done && config.end_count() < end_count) {
+    if (auto refusal = check_precondition(operation.request, config)) return refusal;
     pb::ChannelRecord record = *stored;
     record.mutable_config()->set_end_count(end_count);
     state_.write_channel(record, {"broadcast_ended"});
@@ -120,6 +124,7 @@ std::optional<AdminReply> ChannelEditor::advance_deletion(AdminOperation& operat
   if (!is_same_channel(stored, *operation.target)) {
     return AdminReply{200, nlohmann::json{{"channel", name}, {"deleted", true}}.dump()};
   }
+  if (auto refusal = check_precondition(operation.request, stored->config())) return refusal;
   operation.target = *stored;  // Its membership may have changed since an earlier attempt.
   state_.write_tombstone(stored->config(), {"channel_deleted"});
   return std::nullopt;
@@ -142,6 +147,7 @@ std::optional<AdminReply> ChannelEditor::advance_rotation(AdminOperation& operat
         409,
         Error("conflict", "a concurrent request replaced the key of channel={}", request.channel));
   }
+  if (auto refusal = check_precondition(request, stored->config())) return refusal;
   pb::ChannelRecord record = *stored;
   record.set_first_stream_key_hash(get_first_key_hash(*stored));
   operation.key.set_key(record);

@@ -98,7 +98,9 @@ std::string compute_etag(const pb::ChannelConfig& config) {
 bool matches_etag(std::string_view if_match, const pb::ChannelConfig& config) {
   if (if_match.empty() || if_match == "*") return true;
   std::vector<std::string> tags;
-  boost::split(tags, if_match, [](char character) { return character == ',' || character == ' '; });
+  boost::split(tags, if_match, [](char character) {
+    return character == ',' || character == ' ' || character == '\t';
+  });
   return std::ranges::count(tags, compute_etag(config)) > 0;
 }
 

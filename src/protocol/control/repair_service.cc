@@ -22,6 +22,8 @@ constexpr std::size_t kMaxOffAirWriteCount = 32;
 constexpr std::size_t kMaxBusyWriteCount = 128;  // With this many pending, those wait.
 // Exceeds the time for which any admin request works on a channel without writing it.
 constexpr Duration kAbandonmentTimeout = 25s;
+// The channel is unavailable meanwhile, and two controllers may continue one change of the ladder.
+constexpr Duration kLadderTakeoverTimeout = 3s;
 // Controllers start replacing replicas this far apart, so each sees the targets of the others.
 constexpr Duration kRepairStagger = 500ms;
 constexpr std::ptrdiff_t kMaxStaggerCount = 16;
@@ -164,7 +166,9 @@ bool RepairService::is_lost(const NodeId& node_id, Duration timeout) const {
 bool RepairService::repair_channel(const StoreMirror::Entry<pb::ChannelRecord>& entry) {
   const pb::ChannelConfig& config = entry.record.config();
   if (!config.initialized()) {
-    if (context_.get_time() - entry.update_time < kAbandonmentTimeout) return false;
+    const Duration timeout =
+        is_changing_ladder(config) ? kLadderTakeoverTimeout : kAbandonmentTimeout;
+    if (context_.get_time() - entry.update_time < timeout) return false;
     if (entry.record.recovering()) {
       admin_.resume_recovery(config.name());
     } else {
