@@ -424,6 +424,20 @@ TEST_F(MergedChannelTest, ReplacementOfTheExcludedReplicaEndsTheExclusion) {
   EXPECT_THAT(cluster.get_stored_config("final").membership().survivors(), testing::IsEmpty());
 }
 
+TEST_F(MergedChannelTest, NewLadderWaitsForTheExcludedReplicaUntilItsSegmentsHaveExpired) {
+  set_activation(true);
+  for (const auto& [id, node] : cluster.get_nodes()) cluster.get_node(id).holds_leases = false;
+  ASSERT_TRUE(wait_for_event("replica_replaced"));
+  const TestCluster::Reply reply = cluster.wait_for_reply(cluster.start_request(
+      "c2-controller",
+      {.kind = Kind::kUpdateChannel, .channel = "final", .body = R"({"low_latency": true})"}));
+  EXPECT_EQ(reply.body.at("pending"), nlohmann::json({"low_latency"}));
+  cluster.run_for(get_retention(config) / 2);
+  EXPECT_EQ(cluster.get_stored_config("final").id(), config.id());
+  cluster.run_for(get_retention(config) / 2);
+  EXPECT_TRUE(wait_for_event("ladder_changed"));
+}
+
 TEST_F(AdminServiceTest, RefusesRecoveryAtControllerThatIsCutOff) {
   ASSERT_EQ(cluster.create_channel("final").status, 200);
   cluster.set_isolated("c2-controller", true);

@@ -31,6 +31,19 @@ bool can_change_ladder(const pb::ChannelRecord& record) {
          config.archives_size() < kMaxArchiveCount - 1;
 }
 
+// An archive's merge is never verified, so the frames that only the excluded replica may hold would
+// be lost, and the playlists from before the merge would never end.
+bool LadderChanger::awaits_excluded_replica(const pb::ChannelConfig& config) const {
+  const Duration retention =
+      std::max(context_.get_settings().archive_retention, get_retention(config));
+  return state_.get_membership_age(config.id()) < retention &&
+         std::ranges::any_of(config.merges(), [&](const pb::Merge& merge) {
+           const auto* node = state_.get_mirror().find_node(merge.excluded_replica());
+           return merge.outcome() == pb::MERGE_OUTCOME_UNKNOWN && !merge.survivors().empty() &&
+                  node != nullptr && node->record.info().lifecycle() != pb::LIFECYCLE_REMOVED;
+         });
+}
+
 bool LadderChanger::advance_change(AdminOperation& operation, const pb::ChannelRecord& stored) {
   const pb::ChannelConfig& config = stored.config();
   if (config.generation() > operation.retired_generation.value_or(config.generation())) {
@@ -39,7 +52,10 @@ bool LadderChanger::advance_change(AdminOperation& operation, const pb::ChannelR
   // Only the replicas may know of a deletion that a lost store confirmed, and a new generation
   // would outrank it.
   const auto has_uploaded = [&](const NodeId& node_id) { return state_.has_uploaded(node_id); };
-  if (!can_change_ladder(stored) || !has_quorum(config.membership(), has_uploaded)) return true;
+  if (!can_change_ladder(stored) || !has_quorum(config.membership(), has_uploaded) ||
+      awaits_excluded_replica(config)) {
+    return true;
+  }
   if (operation.request.kind != ControlRequest::Kind::kEndBroadcast) {
     const std::optional<bool> is_on_air = poll_on_air(operation, config);
     if (!is_on_air)

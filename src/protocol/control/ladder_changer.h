@@ -20,6 +20,8 @@ class LadderChanger {
   [[nodiscard]] bool advance_change(AdminOperation& operation, const pb::ChannelRecord& stored);
 
  private:
+  // True while a replica that a merge has excluded may return with segments that have not expired.
+  [[nodiscard]] bool awaits_excluded_replica(const pb::ChannelConfig& config) const;
   // Returns nothing until a quorum of replicas has answered a new query.
   [[nodiscard]] std::optional<bool> poll_on_air(AdminOperation& operation,
                                                 const pb::ChannelConfig& config);
