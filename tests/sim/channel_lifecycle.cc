@@ -82,13 +82,12 @@ void ChannelLifecycle::check_ended_playlists() {
     if (rendition.next_listed_sequence == 0) continue;
     // History::record_redirect excludes a cycle.
     for (std::optional<std::string> name = key.rendition; name;) {
-      wait_for_response("PLAY-10", cluster_.select_random_node(),
-                        create_playlist_request({key.channel, *name}),
-                        [&name](const ViewerResponse& response) {
-                          name = find_redirected_name(response);
-                          return name || response.status == 410 ||
-                                 response.body->ends_with("#EXT-X-ENDLIST\n");
-                        });
+      wait_for_response(
+          "PLAY-10", cluster_.select_random_node(), create_playlist_request({key.channel, *name}),
+          [&name](const ViewerResponse& response) {
+            name = find_redirected_name(response);
+            return name || response.status == 410 || response.body->ends_with("#EXT-X-ENDLIST\n");
+          });
     }
   }
 }
