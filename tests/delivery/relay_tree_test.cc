@@ -404,6 +404,21 @@ TEST(RelayTreeTest, FormsNoCycleWhenNodesConsiderEachOtherRelays) {
   EXPECT_EQ(network.message_count, 0);
 }
 
+TEST(RelayTreeTest, RootsSecondRelayServesACabinetThatAloneKnowsTheFirstIsSuppressed) {
+  TestNetwork network(9, 2);
+  network.save_segments();
+  const NodeId child_id = fmt::format(
+      "{}-n0", sort_cabinets(network.get_node("c0-n0").context.get_directory(), kChannelId).back());
+  const NodeId parent_id = get_route(network, child_id).sources.front().node_id;
+  suppress_node(network, child_id, parent_id);
+  const NodeId relay_id = TestNetwork::get_cabinet(parent_id) + "-n1";
+  ASSERT_EQ(get_route(network, child_id).sources.front().node_id, relay_id);
+  network.filter = [&](const NodeId& source, const SendMessage& send) {
+    return source != child_id || send.destination == relay_id;
+  };
+  EXPECT_EQ(network.get_playlist(child_id).next_sequence, 1U);
+}
+
 TEST(RelayTreeTest, CachesOnlyTheSegmentsThatAJoiningPlayerNeedsWhileViewersAreLive) {
   TestNetwork network(4, 1);
   const DeliveryService& service = network.get_node("c3-n0").service;

@@ -1,5 +1,7 @@
 #include "delivery/relay/stream_table.h"
 
+#include <algorithm>
+
 #include "core/merge_archive.h"
 #include "core/merges.h"
 #include "delivery/relay/messages.h"
@@ -49,7 +51,15 @@ bool StreamTable::could_form_cycle(const NodeId& source, const pb::ChannelConfig
     const ChannelRelay* relay = find_relay(config.id());
     return relay == nullptr || relay->get_stream_count() == 0 || relay->has_feeder();
   }
-  const Tier tier = get_route(config).tier;
+  const Route& route = get_route(config);
+  // The sender may know that the first relay is suppressed. Without a relay of another cabinet
+  // among its sources, the second can take that position.
+  const bool replaces_first_relay = sender_tier == pb::DeliveryMessage::TIER_FIRST_RELAY &&
+                                    route.tier == pb::DeliveryMessage::TIER_SECOND_RELAY &&
+                                    std::ranges::all_of(route.sources, [](const Source& upstream) {
+                                      return upstream.is_local || upstream.is_origin;
+                                    });
+  const Tier tier = replaces_first_relay ? sender_tier : route.tier;
   if (tier != sender_tier) return tier > sender_tier;
   // A node that this directory lacks is no source of this node.
   const pb::NodeInfo* sender = context_.get_directory().find_node(source);
