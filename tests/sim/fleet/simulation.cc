@@ -251,7 +251,12 @@ class Simulation {
     report_progress("measuring");
     meter_.reset();
     run_with_churn(kSteadyDuration);
-    return summarize_phase();
+    Json report = summarize_phase();
+    for (std::size_t rank = 1; rank <= options_.topology.channel_count; rank *= 2) {
+      report["serving_nodes_by_rank"][std::to_string(rank)] =
+          audience_.count_serving_nodes(rank - 1);
+    }
+    return report;
   }
 
   Json measure_raid() {
