@@ -19,7 +19,9 @@ using Json = nlohmann::ordered_json;
 constexpr std::uint64_t kBitrateDivisor = 750;
 constexpr std::uint64_t kSourceBps = 6'000'000 / kBitrateDivisor;
 constexpr double kMeanViewerMbps = 2.4;  // With the rendition weights of Audience.
-// P15 allows shedding from 70% on. Refusals come later, so the default of 80% is checked too.
+// P15 allows shedding from 70% on. A fleet that needs little reserve for a cabinet's loss refuses
+// later, so the default of 80% is checked too.
+constexpr std::size_t kMinLargeCabinetCount = 20;
 constexpr double kMaxUnshedUtilization = 0.7;
 constexpr double kMaxUnrefusedUtilization = 0.84;
 constexpr double kMeanSessionSeconds = 600;
@@ -222,7 +224,8 @@ class Simulation {
     const double capacity_mbps =
         1e3 * options_.uplink_gbps * static_cast<double>(audience_.list_egress_bps().size());
     const double utilization = kMeanViewerMbps * static_cast<double>(viewer_count_) / capacity_mbps;
-    require(utilization >= kMaxUnrefusedUtilization ||
+    const bool is_large = fleet_.get_cabinet_count() >= kMinLargeCabinetCount;
+    require(utilization >= (is_large ? kMaxUnrefusedUtilization : kMaxUnshedUtilization) ||
                 (totals.viewer_count == viewer_count_ && totals.refusal_count == 0),
             "P15", "viewer_count={}, refusal_count={}, expected {} viewers", totals.viewer_count,
             totals.refusal_count, viewer_count_);
