@@ -25,6 +25,13 @@ class SteeringTest : public testing::Test {
     context.get_directory().update_node(node);
   }
 
+  void add_node(const std::string& cabinet) {
+    pb::NodeInfo node = *context.get_directory().find_node("c2-n0");
+    node.set_id(cabinet + "-n0");
+    node.set_cabinet(cabinet);
+    context.get_directory().update_node(node);
+  }
+
   void suppress_node(const NodeId& node_id) {
     change_node(node_id, [](pb::NodeInfo& node) { node.set_suppressed(true); });
   }
@@ -95,6 +102,30 @@ TEST_F(SteeringTest, AvoidsCabinetThatViewerLeftUnlessItIsTheOnlyBackup) {
   }
   suppress_node("c2-n0");
   EXPECT_THAT(get_manifest("c1-n0")["RELOAD-URI"], StartsWith("http://c0-n0:8080/"));
+}
+
+TEST_F(SteeringTest, TakesNewBackupFromThePlanUnlessItSharesAZone) {
+  for (const char* cabinet : {"c3", "c4"}) add_node(cabinet);
+  plan->backup_ids = {"c3-n0", "c4-n0"};
+  EXPECT_EQ(get_manifest("c1-n0")["PATHWAY-PRIORITY"][1], "c3-n0");
+  for (const char* zone : {"c0", "c1"}) {  // That of the node it has left, and of its new one.
+    change_node("c3-n0", [&](pb::NodeInfo& node) { node.set_zone(zone); });
+    EXPECT_EQ(get_manifest("c1-n0")["PATHWAY-PRIORITY"][1], "c4-n0");
+  }
+}
+
+TEST_F(SteeringTest, RelocatesOnlyAsManyViewersAsAreReserved) {
+  add_node("c3");
+  plan->relocation = {"c2-n0", "c3-n0", {"c0-n0", "c2-n0"}};
+  plan->relocation_count = 2;
+  EXPECT_EQ(get_manifest("c0-n0")["PATHWAY-PRIORITY"][0], "c0-n0");
+  plan->relocation->kept_ids = {"c2-n0"};
+  EXPECT_EQ(get_manifest("c1-n0")["PATHWAY-PRIORITY"][0], "c1-n0");  // It has just failed over.
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_THAT(get_manifest("c0-n0")["PATHWAY-PRIORITY"],
+                ElementsAre("c2-n0", "c3-n0", "c0-n0", "c1-n0"));
+  }
+  EXPECT_THAT(get_manifest("c0-n0")["PATHWAY-PRIORITY"], ElementsAre("c0-n0", "c1-n0"));
 }
 
 TEST_F(SteeringTest, SuppressedServerHandsOverToAnotherCabinet) {
