@@ -90,8 +90,9 @@ std::optional<JoinRouter::Attempt> JoinRouter::select_attempt(
   if (!join.request.is_relative) {
     if (join.is_local && attempts.empty()) {
       const bool has_reference = context_.get_time() - reference_time_ < kReferenceLifetime;
-      request.set_max_load(
-          compute_max_load(sets_.get_set(config), SIZE_MAX, has_reference ? reference_load_ : 0));
+      request.set_max_load(compute_max_load(sets_.get_set(config), SIZE_MAX,
+                                            has_reference ? reference_load_ : 0,
+                                            peers_.is_cpu_bound()));
       return attempt;
     }
     // A node that has answered is only slow, and any other would wait for the same barrier.

@@ -5,12 +5,15 @@
 namespace vmesh::delivery {
 namespace {
 
-// Below this load, no member is too busy.
-constexpr double kMinMaxLoad = 0.5;
+// Below these loads, no member is too busy. The viewer threads' utilization varies more between
+// samples than the uplink's, and a viewer that changes its node costs them a connection.
+constexpr double kMinColdMaxLoad = 0.5;
+constexpr double kMinPopularMaxLoad = 0.25;
+constexpr double kMinCpuMaxLoad = 0.6;
 // A member may exceed the reference load by this much. A popular channel has many members to choose
 // from, so it gives way first, and fills the room that cold ones leave.
-constexpr double kColdLoadMargin = 0.07;
-constexpr double kPopularLoadMargin = 0.03;
+constexpr double kColdLoadMargin = 0.08;
+constexpr double kPopularLoadMargin = 0.02;
 constexpr double kFullLoadMargin = 0.05;  // Below the reference load.
 constexpr std::size_t kMinSubstituteCount = 2;
 // A further substitute, or another cabinet, must be known to have this much room.
@@ -18,10 +21,12 @@ constexpr double kDistantLoadMargin = 0.1;
 
 }  // namespace
 
-double compute_max_load(const DeliverySet& set, std::size_t size, double reference_load) {
-  const bool is_popular = size > set.get_cabinet_count();
-  return std::max(kMinMaxLoad,
-                  reference_load + (is_popular ? kPopularLoadMargin : kColdLoadMargin));
+double compute_max_load(const DeliverySet& set, std::size_t size, double reference_load,
+                        bool is_cpu_bound) {
+  if (is_cpu_bound) return std::max(kMinCpuMaxLoad, reference_load + kColdLoadMargin);
+  return size > set.get_cabinet_count()
+             ? std::max(kMinPopularMaxLoad, reference_load + kPopularLoadMargin)
+             : std::max(kMinColdMaxLoad, reference_load + kColdLoadMargin);
 }
 
 double compute_max_full_load(double reference_load) { return reference_load - kFullLoadMargin; }
@@ -40,8 +45,9 @@ MemberSelection::MemberSelection(Context& context, const PeerTable& peers, Deliv
       is_cabinet_only_(request.role() == pb::AdmitRequest::ROLE_CABINET_ROUTER),
       set_size_(std::max(size.get_size(set), is_cabinet_only_ ? set.get_cabinet_count() : 0)),
       candidates_(set.list_candidates(set_size_, is_cabinet_only_, request.is_secure())),
-      max_load_(request.has_max_load() ? request.max_load()
-                                       : compute_max_load(set, set_size_, reference_load)),
+      max_load_(request.has_max_load()
+                    ? request.max_load()
+                    : compute_max_load(set, set_size_, reference_load, peers.is_cpu_bound())),
       max_full_load_(compute_max_full_load(reference_load)) {}
 
 std::optional<MemberSelection::Attempt> MemberSelection::select_attempt(bool prefers_newest) {

@@ -11,7 +11,7 @@ namespace vmesh::delivery {
 
 // Returns the load up to which the members of a set of `size` admit, while there is room elsewhere.
 [[nodiscard]] double compute_max_load(const DeliverySet& set, std::size_t size,
-                                      double reference_load);
+                                      double reference_load, bool is_cpu_bound);
 // Returns the load below which a member takes more than its share of a channel.
 [[nodiscard]] double compute_max_full_load(double reference_load);
 

@@ -16,7 +16,7 @@ constexpr Duration kHeartbeatLifetime = 8s;
 // A node that withdraws renditions lowers its utilization, but has no room.
 constexpr double kMinWithdrawingLoad = 0.85;
 // Viewers leave a cabinet from this mean load on, for one that has kSpillMargin less.
-constexpr double kSpillLoad = 0.67;
+constexpr double kSpillLoad = 0.68;
 constexpr double kSpillMargin = 0.1;
 
 }  // namespace

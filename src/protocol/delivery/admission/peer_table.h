@@ -35,6 +35,7 @@ class PeerTable {
 
   // A load is a utilization from 0 to 1 that includes the viewers just admitted.
   [[nodiscard]] double get_own_load() const;
+  [[nodiscard]] bool is_cpu_bound() const { return overload_.is_cpu_bound(); }
   // Each is empty without a recent report of the node.
   [[nodiscard]] std::optional<double> find_load(const NodeId& node_id) const;
   [[nodiscard]] std::optional<double> find_cabinet_load(const NodeId& node_id) const;

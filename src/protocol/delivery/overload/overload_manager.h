@@ -106,6 +106,8 @@ class OverloadManager {
 
   // Without queue pressure, which a move of viewers to further nodes would only raise.
   [[nodiscard]] double get_spare_utilization() const;
+  // True if the viewer threads are busier than the uplink.
+  [[nodiscard]] bool is_cpu_bound() const { return triggers_.is_cpu_bound(); }
   [[nodiscard]] bool is_delivery_dominant() const { return triggers_.is_delivery_dominant(); }
   [[nodiscard]] Status get_status() const;
   void fill_report(pb::NodeReport& report) const;
