@@ -90,7 +90,8 @@ TEST_F(MovePolicyTest, QueueThatWouldDelayReleaseCountsAsLag) {
 }
 
 TEST_F(MovePolicyTest, NewQueueOnBusyLinksWaitsForLaterReports) {
-  set_link({.round_trip = 500ms, .network_queue_delay = 470ms, .delivery_bytes_per_second = 100'000});
+  set_link(
+      {.round_trip = 500ms, .network_queue_delay = 470ms, .delivery_bytes_per_second = 100'000});
   record_lags(800ms, 300ms, 0);
   EXPECT_FALSE(policy.should_leave_link());
   record_lags(100ms, 300ms, 0);

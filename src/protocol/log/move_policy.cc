@@ -92,7 +92,8 @@ bool MovePolicy::awaits_reports() const {
     return false;
   return !has_quorum(get_voters(), [&](const NodeId& replica) {
     const LinkEstimate link = context_.get_link(replica);
-    return link.loss_ratio > kDegradedLossRatio || link.delivery_bytes_per_second < kMinBurstBytesPerSecond ||
+    return link.loss_ratio > kDegradedLossRatio ||
+           link.delivery_bytes_per_second < kMinBurstBytesPerSecond ||
            link.last_ack_time - link.network_queue_delay >= lags_.front().first + kReportMargin;
   });
 }

@@ -42,7 +42,7 @@ ReadBarrier::ReadBarrier(Context& context, UpdateTimer& timer, Upstream& upstrea
       upstream_(upstream),
       renditions_(log_count),
       viewer_barriers_(kBarrierBurstCount, kViewerBarriersPerSecond),
-peer_barriers_(kBarrierBurstCount, kPeerBarriersPerSecond) {}
+      peer_barriers_(kBarrierBurstCount, kPeerBarriersPerSecond) {}
 
 ReadBarrier::Ticket ReadBarrier::issue_ticket(LogNumber number, Requester requester,
                                               bool is_routine) {
@@ -155,7 +155,8 @@ void ReadBarrier::send_due_requests(bool has_new_source) {
       unrepeated_mask != 0 || ((overdue_mask & waiting_mask) != 0 &&
                                (has_new_source || timer_.is_due(repeat_time_ + retry_interval)));
   if (!is_repeat_due && !is_start_due(urgent_mask, early_mask)) return;
-  start_barrier(urgent_mask | early_mask | (is_repeat_due ? unrepeated_mask | (overdue_mask & waiting_mask) : 0),
+  start_barrier(urgent_mask | early_mask |
+                    (is_repeat_due ? unrepeated_mask | (overdue_mask & waiting_mask) : 0),
                 waiting_mask, is_repeat_due);
   // The barrier has changed the deadlines.
   std::ignore = timer_.is_due(barriers_.back().overdue_time);
@@ -214,8 +215,8 @@ Duration ReadBarrier::apply_backoff(Duration delay) const {
 
 bool ReadBarrier::is_start_due(LogMask urgent_mask, LogMask early_mask) {
   if ((urgent_mask | early_mask) == 0) return false;
-  const Duration load_delay =
-      std::max(upstream_.get_load_delay(), estimate_duration(urgent_mask | early_mask) - kUnloadedDuration);
+  const Duration load_delay = std::max(
+      upstream_.get_load_delay(), estimate_duration(urgent_mask | early_mask) - kUnloadedDuration);
   MonotonicTime time = start_time_ + std::max(kPacingInterval * upstream_.get_backoff_factor(),
                                               std::min(load_delay / 2, kMaxPacingInterval));
   if (urgent_mask != 0 && has_peer_ticket_) {
