@@ -16,6 +16,7 @@ constexpr Duration kChangeInterval = 400ms;
 constexpr Duration kRequestInterval = 100ms;
 constexpr Duration kKeyTimeout = 20s;
 constexpr Duration kRefusalTimeout = 60s;
+constexpr std::size_t kSigningPercentile = 5;
 constexpr std::size_t kRecentViewerCount = 6;
 
 bool is_refusal(const ViewerResponse& response) {
@@ -49,22 +50,36 @@ void SignedPlayback::start_changes() {
   if (!signer_) return;
   is_changing_ = true;
   for (const ChannelClients& channel : workload_.get_channels()) {
-    for (const auto& session : {std::optional<delivery::Session>(), {delivery::Session()}}) {
-      viewers_.push_back({.channel = channel.name,
-                          .id = "intruder",
-                          .credentials = {.session = session},
-                          .may_be_refused = true,
-                          .end_time = kDistantPast});
-    }
+    if (!cluster_.get_scenario().signs_channels_later) add_signed_channel(channel.name, kDistantPast);
   }
   environment_.schedule_periodically(kChangeInterval, [this] {
     if (is_changing_) make_random_change();
   });
   environment_.schedule_periodically(kRequestInterval, [this] {
+    if (viewers_.empty()) return;
     const std::size_t count = random_.draw_bool(0.2) ? viewers_.size() : kRecentViewerCount;
     const std::size_t age = random_.draw_index(std::min(count, viewers_.size()));
     if (is_changing_) request_segment(viewers_[viewers_.size() - 1 - age]);
   });
+}
+
+void SignedPlayback::add_signed_channel(const std::string& channel, MonotonicTime time) {
+  if (!signed_channels_.insert(channel).second) return;
+  for (const auto& session : {std::optional<delivery::Session>(), {delivery::Session()}}) {
+    viewers_.push_back({.channel = channel,
+                        .id = "intruder",
+                        .credentials = {.session = session},
+                        .may_be_refused = true,
+                        .end_time = time});
+  }
+}
+
+void SignedPlayback::sign_channel(const std::string& channel) {
+  send_change({.kind = Kind::kUpdateChannel, .channel = channel, .body = R"({"playback":"signed"})"},
+              [this, channel] {
+                ++cluster_.get_context().event_counts["signing_confirmed"];
+                add_signed_channel(channel, environment_.get_time());
+              });
 }
 
 void SignedPlayback::send_change(control::ControlRequest request, const Task& on_success) {
@@ -88,7 +103,13 @@ void SignedPlayback::create_key(const std::string& id, const Task& on_success) {
 
 void SignedPlayback::make_random_change() {
   const std::size_t percentile = random_.draw_index(100);
-  if (percentile < 50) return join_viewer();
+  const auto& channels = workload_.get_channels();
+  const std::string& channel = channels[random_.draw_index(channels.size())].name;
+  if (!signed_channels_.contains(channel)) {
+    if (percentile < kSigningPercentile) sign_channel(channel);
+    return;
+  }
+  if (percentile < 50) return join_viewer(channel);
   if (percentile < 75) {
     Viewer& viewer = viewers_[random_.draw_index(viewers_.size())];
     if (!viewer.end_time) revoke_viewer(viewer);
@@ -102,9 +123,8 @@ void SignedPlayback::make_random_change() {
   }
 }
 
-void SignedPlayback::join_viewer() {
-  const auto& channels = workload_.get_channels();
-  const Viewer viewer{.channel = channels[random_.draw_index(channels.size())].name,
+void SignedPlayback::join_viewer(const std::string& channel) {
+  const Viewer viewer{.channel = channel,
                       .id = fmt::format("viewer{}", ++name_count_),
                       .key_id = random_.draw_element(key_ids_)};
   const std::string token =
@@ -114,6 +134,8 @@ void SignedPlayback::join_viewer() {
     const std::size_t start = response.body->find("/_");
     // A deletion that is under way would not count this viewer.
     if (response.status != 200 || std::ranges::count(key_ids_, viewer.key_id) == 0) return;
+    // The node may not have heard that the channel is signed.
+    if (start == std::string::npos && cluster_.get_scenario().signs_channels_later) return;
     require(start != std::string::npos, "P31", "the join of {} has no session", viewer.id);
     const std::string_view text = std::string_view(*response.body).substr(start + 1);
     viewers_.push_back(viewer);

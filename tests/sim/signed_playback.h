@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,7 +26,7 @@ class SignedPlayback {
 
   // Call before the channels are created.
   void create_main_key();
-  // Revokes viewers, and creates and deletes keys, at random times from now on.
+  // Signs channels, revokes viewers, and creates and deletes keys, at random times from now on.
   void start_changes();
   // Stops the changes. Every running node must come to refuse each viewer that has lost access.
   void check_refusals();
@@ -47,7 +48,10 @@ class SignedPlayback {
   void send_change(control::ControlRequest request, const Task& on_success);
   void create_key(const std::string& id, const Task& on_success);
   void make_random_change();
-  void join_viewer();
+  void sign_channel(const std::string& channel);
+  // From `time` on, viewers without a valid session get no new segment.
+  void add_signed_channel(const std::string& channel, MonotonicTime time);
+  void join_viewer(const std::string& channel);
   void revoke_viewer(Viewer& viewer);
   void delete_key(const std::string& id);
   void request_segment(const Viewer& viewer);
@@ -61,6 +65,7 @@ class SignedPlayback {
   std::optional<TokenSigner> signer_;
   std::vector<std::string> key_ids_;  // Confirmed, and without a request to delete them.
   std::map<std::string, ChannelId> creation_ids_;
+  std::set<std::string> signed_channels_;  // Confirmed.
   std::deque<Viewer> viewers_;
   std::size_t name_count_ = 0;
   bool is_changing_ = false;

@@ -476,6 +476,7 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   scenario.has_signed_channels = seed % 3 == 0 && scenario.profile != Profile::kSmallDisks &&
                                  !options.runs_maintenance && !options.runs_cpu_quota &&
                                  scenario.profile != Profile::kSharedBottleneck;
+  scenario.signs_channels_later = seed % 2 == 0;
   scenario.loses_survivor = options.loses_survivor;
   environment.trace(TraceLevel::kEvents, "SCENARIO", "{}", format_scenario(scenario));
   Simulation simulation(environment, scenario);

@@ -42,7 +42,7 @@ std::string format_channel_request(const std::string& name, const Scenario& scen
   return nlohmann::json{{"channel", name},
                         {"ladder", ladder},
                         {"divergent", true},
-                        {"playback", scenario.has_signed_channels ? "signed" : "public"},
+                        {"playback", scenario.has_signed_channels && !scenario.signs_channels_later ? "signed" : "public"},
                         {"priority", kPriorityNames.at(select_priority_rank(name, scenario))},
                         {"low_latency", scenario.low_latency}}
       .dump();
