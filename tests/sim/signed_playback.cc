@@ -50,7 +50,8 @@ void SignedPlayback::start_changes() {
   if (!signer_) return;
   is_changing_ = true;
   for (const ChannelClients& channel : workload_.get_channels()) {
-    if (!cluster_.get_scenario().signs_channels_later) add_signed_channel(channel.name, kDistantPast);
+    if (!cluster_.get_scenario().signs_channels_later)
+      add_signed_channel(channel.name, kDistantPast);
   }
   environment_.schedule_periodically(kChangeInterval, [this] {
     if (is_changing_) make_random_change();
@@ -75,11 +76,12 @@ void SignedPlayback::add_signed_channel(const std::string& channel, MonotonicTim
 }
 
 void SignedPlayback::sign_channel(const std::string& channel) {
-  send_change({.kind = Kind::kUpdateChannel, .channel = channel, .body = R"({"playback":"signed"})"},
-              [this, channel] {
-                ++cluster_.get_context().event_counts["signing_confirmed"];
-                add_signed_channel(channel, environment_.get_time());
-              });
+  send_change(
+      {.kind = Kind::kUpdateChannel, .channel = channel, .body = R"({"playback":"signed"})"},
+      [this, channel] {
+        ++cluster_.get_context().event_counts["signing_confirmed"];
+        add_signed_channel(channel, environment_.get_time());
+      });
 }
 
 void SignedPlayback::send_change(control::ControlRequest request, const Task& on_success) {

@@ -39,12 +39,14 @@ std::string format_channel_request(const std::string& name, const Scenario& scen
                       {"bitrate_bps", rendition.bitrate_bps},
                       {"cpu_us_per_frame", rendition.cpu_us_per_frame}});
   }
-  return nlohmann::json{{"channel", name},
-                        {"ladder", ladder},
-                        {"divergent", true},
-                        {"playback", scenario.has_signed_channels && !scenario.signs_channels_later ? "signed" : "public"},
-                        {"priority", kPriorityNames.at(select_priority_rank(name, scenario))},
-                        {"low_latency", scenario.low_latency}}
+  return nlohmann::json{
+      {"channel", name},
+      {"ladder", ladder},
+      {"divergent", true},
+      {"playback",
+       scenario.has_signed_channels && !scenario.signs_channels_later ? "signed" : "public"},
+      {"priority", kPriorityNames.at(select_priority_rank(name, scenario))},
+      {"low_latency", scenario.low_latency}}
       .dump();
 }
 
