@@ -123,7 +123,10 @@ def run_benchmark(options: argparse.Namespace, stack: contextlib.ExitStack) -> N
             continue
         mode, has_segments = FIGURES[figure]
         rates: dict[str, list[float]] = {name: [] for name in files}
-        for name, (playlist, *segments) in list(files.items()) * options.runs:
+        # Each channel is first in every other pair.
+        names = [name for run in range(options.runs) for name in sorted(files, reverse=run % 2 > 0)]
+        for name in names:
+            playlist, *segments = files[name]
             targets = [word for segment in segments for word in playlist + segment * has_segments]
             rate, _, utilization = measure_server(
                 ["taskset", "-c", ",".join(map(str, load_cores)),

@@ -33,8 +33,9 @@ void AccessController::Channel::withdraw_policy() {
 bool AccessController::Channel::update_index(const pb::ChannelConfig& config,
                                              const PolicyStore& store) {
   if (missing_page_id != 0 && store.find_page(missing_page_id) == nullptr) return false;
+  if (revoked_viewers.update_index(config, store)) return true;
   missing_page_id = store.find_missing_page(config).value_or(PolicyStore::MissingPage()).id;
-  return missing_page_id == 0 && revoked_viewers.update_index(config, store);
+  return false;
 }
 
 AccessController::AccessController(Context& context, StreamTable& streams)
