@@ -77,6 +77,9 @@ The record then names the exact set, and pages need no order or merge. Pages are
 
 One mistake: the index first walked the whole chain for a missing page at each change, which took 4 ms at a million.
 
+The simulator's backend also exposed an older fault. A controller repeated each unanswered sync request every 250 ms, on a reliable stream. With 75 to 85% loss on its link, the copies queued for 2 s in front of its answer to a node's report,
+the node stayed with it for too long, and was marked down (one of 600 `degraded_link` seeds). Repetitions to one node now back off from 0.5 to 4 s.
+
 ## The library
 
 Debian's cpp-jwt and libjwt take the key as PEM text with each verification. cjose keeps a parsed key, and is the library of mod_auth_openidc.

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "control/change_sync.h"
 #include "control/playback_request.h"
 #include "control/test_cluster.h"
 #include "runtime/revoked_viewers.h"
@@ -86,6 +87,16 @@ TEST(PlaybackRequestTest, NamesTheInvalidField) {
   }
   EXPECT_THAT(test::get_error_text([] { return parse_key_request(R"({"id": "a/b"})"); }),
               HasSubstr("bad_name"));
+}
+
+TEST(SyncBackoffTest, DoublesEachNodesIntervalUpToALimit) {
+  SyncBackoff backoff;
+  std::vector<std::int64_t> times_ms;
+  for (Duration time{}; time < 12s; time += 250ms) {
+    if (backoff.try_acquire("a", MonotonicTime(time))) times_ms.push_back(time / 1ms);
+  }
+  EXPECT_THAT(times_ms, testing::ElementsAre(0, 500, 1500, 3500, 7500, 11500));
+  EXPECT_TRUE(backoff.try_acquire("b", MonotonicTime(12s)));
 }
 
 TEST_F(PlaybackTest, ConcurrentRevocationsShareWritesAndLeaveTheRecordSmall) {

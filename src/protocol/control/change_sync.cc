@@ -11,10 +11,19 @@ namespace vmesh::control {
 namespace {
 
 constexpr Duration kRequestInterval = 250ms;
+constexpr Duration kMinRepeatInterval = 500ms;
+constexpr Duration kMaxRepeatInterval = 4s;
 // One more than needed, so that one slow disk or link delays nothing.
 constexpr std::size_t kAskedCabinetCount = kSyncCabinetCount + 1;
 
 }  // namespace
+
+bool SyncBackoff::try_acquire(const NodeId& node_id, MonotonicTime now) {
+  Attempt& attempt = attempts_[node_id];
+  if (now - attempt.time < attempt.interval) return false;
+  attempt = {now, std::clamp(2 * attempt.interval, kMinRepeatInterval, kMaxRepeatInterval)};
+  return true;
+}
 
 ChangeSync::ChangeSync(ControllerContext& context, const ClusterState& state,
                        pb::DirectoryEntries entries, std::optional<pb::Membership> membership)
@@ -36,7 +45,7 @@ bool ChangeSync::advance_requests() {
   std::size_t up_count = 0;
   if (membership != nullptr) {
     for (const NodeId& node_id : get_members(*membership)) {
-      if (!is_synced(node_id)) context_.send(node_id, request_);
+      if (!is_synced(node_id)) ask_node(node_id);
       if (state_.get_monitor().is_up(node_id)) ++up_count;
     }
   }
@@ -55,9 +64,13 @@ bool ChangeSync::advance_requests() {
   std::set<std::string> cabinets = synced_cabinets_;
   for (const pb::NodeInfo* node : nodes) {
     if (cabinets.size() == kAskedCabinetCount) break;
-    if (cabinets.insert(node->cabinet()).second) context_.send(node->id(), request_);
+    if (cabinets.insert(node->cabinet()).second) ask_node(node->id());
   }
   return false;
+}
+
+void ChangeSync::ask_node(const NodeId& node_id) {
+  if (backoff_.try_acquire(node_id, context_.get_time())) context_.send(node_id, request_);
 }
 
 bool ChangeSync::handle_response(const NodeId& source, const pb::DirectorySync& response) {

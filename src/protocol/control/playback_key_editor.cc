@@ -53,17 +53,16 @@ bool KeyDeletionSync::advance_requests() {
   const auto is_synced = [&](const NodeId& id) { return synced_ids_.contains(id); };
   std::erase_if(memberships_,
                 [&](const auto& entry) { return has_quorum(entry.second, is_synced); });
-  std::set<NodeId> node_ids;
+  std::size_t asked_count = 0;
   for (const auto& [name, membership] : memberships_) {
     for (const NodeId& node_id : get_members(membership)) {
-      if (!is_synced(node_id) && state_.get_monitor().is_up(node_id)) node_ids.insert(node_id);
+      if (is_synced(node_id) || !state_.get_monitor().is_up(node_id) ||
+          !backoff_.try_acquire(node_id, context_.get_time())) {
+        continue;
+      }
+      context_.send(node_id, request_);
+      if (++asked_count == kMaxRoundNodeCount) return false;
     }
-  }
-  auto node_id = node_ids.upper_bound(last_asked_id_);
-  for (auto count = std::min(node_ids.size(), kMaxRoundNodeCount); count > 0; --count) {
-    if (node_id == node_ids.end()) node_id = node_ids.begin();
-    last_asked_id_ = *node_id++;
-    context_.send(last_asked_id_, request_);
   }
   return memberships_.empty();
 }

@@ -5,7 +5,7 @@
 #include <set>
 #include <string>
 
-#include "control/cluster_state.h"
+#include "control/change_sync.h"
 
 namespace vmesh::control {
 
@@ -33,7 +33,7 @@ class KeyDeletionSync {
   pb::ControlMessage request_;
   std::map<std::string, pb::Membership> memberships_;  // Of the channels without a synced quorum.
   std::set<NodeId> synced_ids_;
-  NodeId last_asked_id_;
+  SyncBackoff backoff_;
   Throttle request_throttle_;
 };
 
