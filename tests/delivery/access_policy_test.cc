@@ -73,6 +73,7 @@ TEST_F(AccessPolicyTest, NamesTheCauseOfEachRefusedToken) {
   for (const auto& [token, expected] : std::vector<std::pair<std::string, std::string>>{
            {valid, "no error"},
            {sign_token(none, {{"viewer_id", nullptr}, {"exp", kTimeS + 0.5}}), "no error"},
+           {sign_token(none, {{"nbf", kTimeS + 0.5}}), "no error"},
            {"", "no JWT"},
            {valid + ".", "no JWT"},
            {valid + "%3D", "no JWT"},

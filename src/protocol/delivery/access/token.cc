@@ -71,7 +71,8 @@ void check_times(const json& payload, double unix_time_s) {
         kStatusUnauthorized,
         {"token_expired", "the token has exp={:.0f}, at time={:.0f}", expiry_s, unix_time_s});
   }
-  if (payload.contains("nbf") && get_time_s(payload, "nbf") > unix_time_s) {
+  // `unix_time_s` is rounded down, and a token may have been signed within that second.
+  if (payload.contains("nbf") && get_time_s(payload, "nbf") >= unix_time_s + 1) {
     throw create_error("the token has nbf={:.0f}, at time={:.0f}", get_time_s(payload, "nbf"),
                        unix_time_s);
   }
