@@ -72,3 +72,11 @@ At 1% loss it sent 400 to 421, mostly for the parity of appends.
 Only the heartbeat's change is in the product. The other two alter every simulator run, and have not passed its whole suite.
 
 A subscribed rendition of that ladder averages 2.8 KB/s, which is 2.05 full packets a second. The goal of 2 packets/s is therefore just below the floor of its bytes.
+
+## Page faults
+
+`relay_cost` at fae409b took 4.1 and 4.9 s/GB on a busy host. Its profile: sending 20%, receiving 5%, interrupts and context switches 8%, the link and the transport 17%, copying and clearing 9%, the cipher 7%, `malloc` 6%, delivery logic 3%, and the node's idle threads 9%.
+The only part that nothing needs was page faults and `munmap`: 5% with 32 ladders and 12% with 14. The allocator returned the segments' buffers to the kernel, and the next segment faulted them in again.
+
+With a fixed mapping threshold of 8 MiB and a trim threshold of 16 MiB, that part is 0.1%. Each heap may keep that much. With 14 ladders the figure fell from 5.2 to 3.9 s/GB, in one run each, of which only the 12% is resolved.
+**The goals of 2.5 and 4 remain unmet.** No other function of ours has over 1.3%, so the next step is the link's accounting per burst instead of per packet.
