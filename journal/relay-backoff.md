@@ -25,7 +25,7 @@ Two overloads collapsed, and in both the relay's own requests were the load.
 | --- | --- |
 | Space barriers by half of the links' load delay | **None.** That estimate stayed at 0 on most delivery ports, for the same reason as the backoff. It was my wrong guess that a link could show the queue |
 | Space them by half of their own duration beyond 100 ms; send only a due repetition to all sources; a root takes its second best replica; 25 a second for peers | `overload_shared_packets`: 190 to 330 barrier requests and 4,000 to 5,900 peer packets a second. One run, on cores that were also short of CPU time |
-| Timeouts of notices, probes and fetches gain the load delay, plus four times its excess over 100 ms. A loaded node subscribes to one source | STARVE |
+| Timeouts of notices, probes and fetches gain the load delay, plus four times its excess over 100 ms. A loaded node subscribes to one source | In a unit test of 36 nodes with waits of up to 700 ms: 3,936 messages, against 6,885 without the longer timeouts and 5,345 when healthy |
 | A loaded node pushes no chunk under 256 KiB | Not measured by itself. Seed 4 of the simulator's CPU quota failed without it, but is marginal: its log alone nearly fills the quota |
 
 A barrier's duration needs no estimator, and includes every queue up the tree. Its first version took the oldest unanswered barrier of the channel, so a takeover of one rendition delayed the others by up to 730 ms. It now takes the fastest of the waiting renditions.
