@@ -32,6 +32,8 @@ A standby that encodes nothing has no measurement of its capacity.
 
 Audiences of one to three viewers displaced each other in a cycle. In the third version, about 60 ended sessions also encoded their backlogs at once, and live renditions stalled for 5 to 7 s.
 
+In that scenario the lowest renditions fill only 51% of the cores. In a variant whose late broadcasts each have one rendition of 0.18 cores, 5 of 30 late broadcasts were admitted and ran to their end, and 1,129 starts were refused. The audience stayed at 99.99% with 0.01% rebuffering, and peer packets reached 122%. Its two moves took paused renditions to the restored node.
+
 ## Limits
 
 - At equal priority a new broadcast's lowest rendition displaces the upper renditions of those on air. The scenario therefore admits 34 channels and refuses none, and peer packets reach 210% of the baseline, against a goal of 110%.
