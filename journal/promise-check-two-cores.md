@@ -15,7 +15,7 @@ The builds were c91cc3d (split, packet format), a36b7c1 (subscriptions, leases) 
 | F1 | With only UDP 7200 blocked, a node answered viewers with 503, but `/readyz` was 200, and no process logged a warning | Has one port | Partly fixed by 1e335fd: `/readyz` is 503, and the node logs `delivery_port_silent`. It is still the backup and steering server of 10 of 48 joins at other nodes |
 | F2 | On three nodes that are just full, placement gave one node three channels (1.17 of 0.9 cores). Their lowest renditions fell behind, while another channel's 720p stayed live. `delivery/join-offers-empty-variant.py` then exits with 2 | Passes (1 run) | 3 of 3 runs on c91cc3d, and 1 of 2 on b735a73. Fixed by 64e8e10, which this check did not run |
 | F3 | `cluster up --zones 1,1,2,2,3,3` put two etcd members in zone 1. After its loss, streams continued, but nothing was repaired in 129 s (P19, P30) | Has no zones | Fixed by 52f5f05, which this check did not run. A lost member's replacement still ignores zones |
-| F4 | After 55 s without a quorum, on saturated cores, the catch-up of the publishers' backlogs fails requests and lists segments late (P3, P7, P15) | See below | Open |
+| F4 | After 55 s without a quorum, on saturated cores, the catch-up of the publishers' backlogs fails requests and lists segments late (P3, P7, P15) | See below | [Two causes of full queues are fixed](shared-congestion.md#catch-up-after-a-long-outage) |
 | Old | `storage/retained-segments-cost-cpu.py` fails: 0.4% of a core, then 6.7% with 18,000 segments | Fails too: 1.8%, then 7.4% | Open |
 
 F4's command is `generate_history.py BUILD OUT --seed 9106 --duration 70 --mode single --rtt 30 --loss 1 --nodes 1 --channels 6 --max-gap 3 --faults merge --long-fault 60`.

@@ -38,7 +38,19 @@ The rules are in the [link's](../src/protocol/link/README.md#under-load) and the
 | The higher of both ends counts | No rendition moved, but 11 of 600 `--degraded-link` seeds missed P9, against 1 before |
 | The holder's counts once the replica's exceeds 25 ms | Chosen. Leases moved in 5 of 11 seeds, mostly because a holder gave up before its replicas would; it now waits twice as long |
 
-**The price:** above 50 ms of congestion, a failover takes twice the excess longer. In the simulator's overloads it took 2 to 5 s.
+With the overload manager and the spacing of barriers, the same twelve seeds give:
+
+| Check | Result |
+| --- | --- |
+| Leases that left running nodes | None in any seed |
+| Peer packets over those at 80% | 0.74 to 0.94. **1.11** in the seed that limits only CPU time |
+| 99% of the viewers play within 15 s | **Six seeds miss it**, with 94 to 98%. Probably refused viewers that obey `Retry-After`; not traced |
+
+The congestion rules alone left 1.85 times the packets under a packet limit, all of it read barriers.
+
+**The price.** Above 50 ms of congestion, a failover takes twice the excess longer; in the simulator's overloads it took 2 to 5 s. On a healthy network it is unchanged: a p99 of 881 to 894 ms by phase, as in [lease-intervals.md](lease-intervals.md).
+And a holder whose link alone is slow leaves it later, since it first presumes that its replicas share the queue, and no longer floods it with heartbeats.
+2 of 400 `--degraded-link` seeds miss P9 (221 and 299), against 1 of 600 before.
 
 ## A rate limit on all links
 
@@ -81,6 +93,7 @@ A single peak with a half-life of 2 s was also wrong: one stall of 200 ms counte
 
 F4 of [promise-check-two-cores.md](promise-check-two-cores.md) had 32 MiB queued for one peer. Two loops can do that. A lagging replica asked for the same 2 MiB again every 300 ms, while the reply was still queued.
 And its refusal of the first repeated record made the writer send all uncommitted records again, up to 8 MiB, behind the previous copy. `LaggingReplicaIsSentEachLargeBacklogRarely` guards both.
+F4's command then passed once, with no idle CPU time and no full queue. It had also passed alone before, so this does not prove that these loops were its cause.
 
 ## Packets on a healthy network
 
@@ -109,3 +122,10 @@ Then one channel with the default ladder, by `ChannelMeasurement.*OnePercentLoss
 | 60 ms; 0 | 179 | 199; 204 |
 
 The p99.9 is four segments, or one loss. What remains is mostly the 12 rounds per segment of the [batch schedule](batch-schedule.md), at 12 packets each before parity.
+
+## Not done
+
+- A node cannot tell that its own viewers fill its uplink from a degraded link. If its replicas show no queue at all, its leases move.
+- Loss without a queue, as at a policer that all nodes share, does not count as congestion.
+- The rate controller still fills a long queue with its window of 192 KiB.
+- Primaries and frame sources do not leave a persistently slow host; only standbys are ranked by it.
