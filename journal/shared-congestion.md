@@ -43,7 +43,7 @@ With the overload manager and the spacing of barriers, the same twelve seeds giv
 | Check | Result |
 | --- | --- |
 | Leases that left running nodes | None in any seed |
-| Peer packets over those at 80% | 0.74 to 0.94. **1.11** in the seed that limits only CPU time |
+| Peer packets over those at 80% | 0.74 to 0.94. 1.11 in the seed that limits only CPU time, [until it was fixed](#a-receiver-without-cpu-time) |
 | 99% of the viewers play within 15 s | **Six seeds miss it**, with 94 to 98%. Probably refused viewers that obey `Retry-After`; not traced |
 
 The congestion rules alone left 1.85 times the packets under a packet limit, all of it read barriers.
@@ -88,6 +88,12 @@ With those three fixed, and nothing else changed, one run each on three cores:
 | Acknowledgement p99, s | 35.8 | 2.6 | 0.75 |
 
 A single peak with a half-life of 2 s was also wrong: one stall of 200 ms counted for almost 5 s. Only what a 3 s mean confirms now lasts.
+
+## A receiver without CPU time
+
+A tenth of the full size on hosts of four cores had no queue in the network. Its delivery threads waited 13 times as long as they ran, and links sent 70,000 repairs and 21,000 probes a second for 600 lost packets.
+The loss timeout used the round trip alone, which by design excludes the wait for a thread. It now adds twice both ends' processing delay, and repeats one packet instead of 48. In the seed that limits only CPU time, delivery cores then sent 3 repairs a second instead of 160 to 250, and peers 0.74 times their packets at 80%, instead of 1.11.
+That comparison also includes a change of the relays' retries. The run on real hosts was not repeated before this was written.
 
 ## Catch-up after a long outage
 

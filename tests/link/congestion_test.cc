@@ -133,6 +133,34 @@ TEST(CongestionTest, DuplicatesAndThenBareAcknowledgementsEndAsCongestionRises) 
   }
 }
 
+// The receiver reads its socket only every 400 ms, and the sender has seen loss before.
+TEST(CongestionTest, ReceiverThatWaitsForACpuGetsNoRepairsOrProbes) {
+  TestPath path({.loss_ratio = 0.01});
+  run_live_stream(path, 4s);
+  path.run_for(3s);
+  auto& [sender, receiver] = path.ends;
+  std::vector<std::pair<std::string, MonotonicTime>> socket;
+  std::vector<IncomingMessage> messages;
+  for (Duration time{}; time < 20s; time += 5ms, path.now += 5ms) {
+    if (time == 2s) sender.group.statistics = {};
+    if (time % 100ms == 0ms) path.send_message(Lane::kStream, "message");
+    std::string packet;
+    while (sender.link->write_packet(packet, path.now)) socket.emplace_back(packet, path.now);
+    if (time % 400ms != 0ms) continue;
+    for (const auto& [bytes, arrival_time] : std::exchange(socket, {})) {
+      receiver.group.processing_delay.record_wait(path.now - arrival_time, path.now);
+      receiver.link->handle_packet(bytes, arrival_time, messages);
+    }
+    while (receiver.link->write_packet(packet, path.now)) {
+      sender.link->handle_packet(packet, path.now, messages);
+    }
+  }
+  const PacketCounts& counts = sender.group.statistics.sent_packet_counts;
+  EXPECT_EQ(counts[static_cast<std::size_t>(PacketCause::kShard)], 180);
+  EXPECT_EQ(counts[static_cast<std::size_t>(PacketCause::kRepair)], 0);
+  EXPECT_LE(counts[static_cast<std::size_t>(PacketCause::kProbe)], 1);  // Of the path's MTU.
+}
+
 TEST(CongestionTest, BurstsOfLossKeepTheAcknowledgementsPrompt) {
   TestPath path({.loss_ratio = 0.02, .burst_duration = 10ms});
   EXPECT_GT(count_packets_per_exchange(path), 4.7);

@@ -21,8 +21,12 @@ constexpr Duration kProbeSpacing = 1ms;  // Between the repeated probes of all l
 constexpr Duration kMaxProbeReservation = 1s;
 // Such loss on all links together is more likely a shared bottleneck than a faulty path.
 constexpr double kMaxProcessLossRatio = 0.12;
-// Beside such a wait, nobody notices the round trip of a repair.
-constexpr Duration kMaxProcessingDelay = 250ms;
+// Of both processes together. Above the first, acknowledgements are often late for a timeout.
+// Beside the second, nobody notices the round trip of a repair. The third bounds what a pause
+// leaves behind.
+constexpr Duration kMaxPromptProcessingDelay = 30ms;
+constexpr Duration kMaxProcessingDelay = 200ms;
+constexpr Duration kMaxTimeoutProcessingDelay = 750ms;
 // Above the jitter of a healthy network. Redundant packets would then lengthen a shared queue.
 constexpr Duration kMaxCongestionDelay = 30ms;
 // Beside such a queue, nobody notices a late acknowledgement.
@@ -112,6 +116,8 @@ Duration Link::get_bulk_pause(MonotonicTime now) const {
 
 std::optional<Duration> Link::handle_ack(const AckFrame& ack, MonotonicTime arrival_time) {
   peer_processing_delay_.record_wait(ack.load.processing_delay, arrival_time);
+  peer_ack_wait_.add_sample(std::min(ack.load.processing_delay, kMaxTimeoutProcessingDelay),
+                            arrival_time);
   peer_congestion_delay_.add_sample(std::min(ack.load.congestion_delay, CongestionMeter::kMaxDelay),
                                     arrival_time);
   const std::size_t unacked_bytes = loss_detector_.get_bytes_in_flight();
@@ -149,11 +155,14 @@ Duration Link::get_backlog_delay() const {
   return from_seconds(static_cast<double>(senders_[0].get_unsent_bytes()) / get_send_rate());
 }
 
-void Link::update_congestion_delay(MonotonicTime now) {
+void Link::update_load_delays(MonotonicTime now) {
   const Duration delay =
       std::max(group_.congestion.get_delay(now), peer_congestion_delay_.get_delay(now));
   congestion_delay_ = delay > kMaxCongestionDelay ? delay : Duration::zero();
-  loss_detector_.set_congestion_delay(congestion_delay_);
+  const Duration wait = group_.processing_delay.get_delay(now) + peer_ack_wait_.get_delay(now);
+  processing_delay_ = wait > kMaxPromptProcessingDelay ? std::min(wait, kMaxTimeoutProcessingDelay)
+                                                       : Duration::zero();
+  loss_detector_.set_load_delay(congestion_delay_ + 2 * processing_delay_);
 }
 
 // The peer has restarted, or has discarded its link.
@@ -161,6 +170,7 @@ void Link::reset_peer_state() {
   receivers_ = {};
   ack_tracker_ = {};
   peer_processing_delay_ = {};
+  peer_ack_wait_ = DecayingPeak(kReportHalfLife);
   queue_meter_.reset_offset();
   bulk_credit_ = {};
   has_delivered_levels_ = false;
@@ -188,7 +198,7 @@ void Link::handle_loss(const SentPacket& packet) {
 }
 
 bool Link::write_packet(std::string& packet, MonotonicTime now) {
-  if (std::exchange(write_time_, now) != now) update_congestion_delay(now);
+  if (std::exchange(write_time_, now) != now) update_load_delays(now);
   loss_detector_.detect_losses(now);
   expire_messages(now);
   packet.assign(kPacketHeaderSize, '\0');
@@ -262,7 +272,7 @@ AckUrgency Link::write_shards(PacketDraft& draft, MonotonicTime now) {
   const auto backlog = static_cast<double>(get_unsent_bytes());
   const bool has_backlog = backlog > get_send_rate() * to_seconds(estimator_.get_round_trip());
   const bool is_congested = rate_controller_.is_congested();
-  const bool adds_redundancy = estimator_.has_recent_loss() && !is_stressed(now);
+  const bool adds_redundancy = estimator_.has_recent_loss() && !is_stressed();
   const double loss_ratio =
       adds_redundancy && !is_congested ? estimator_.get_isolated_loss_ratio() : 0;
   if (senders_[0].has_shards()) senders_[0].write_shards(draft, loss_ratio);
@@ -281,7 +291,7 @@ AckUrgency Link::write_shards(PacketDraft& draft, MonotonicTime now) {
     return AckUrgency::kImmediate;
   }
   if (is_lazy) return AckUrgency::kLazy;
-  if (congestion_delay_ > kRelaxedCongestionDelay) return AckUrgency::kRelaxed;
+  if (allows_late_acks()) return AckUrgency::kRelaxed;
   // A burst of loss takes a message with its parity, which only the timeout then repairs.
   if (draft.awaited_message_size > kMinPromptMessageSize && adds_redundancy)
     return AckUrgency::kPrompt;
@@ -292,15 +302,17 @@ AckUrgency Link::write_shards(PacketDraft& draft, MonotonicTime now) {
 
 // Of the acknowledgement of a gap or a probe.
 AckUrgency Link::get_repair_urgency() const {
-  return congestion_delay_ > kRelaxedCongestionDelay ? AckUrgency::kRelaxed
-                                                     : AckUrgency::kImmediate;
+  return allows_late_acks() ? AckUrgency::kRelaxed : AckUrgency::kImmediate;
 }
 
 // Redundant packets would then add to the cause.
-bool Link::is_stressed(MonotonicTime now) const {
-  return congestion_delay_ > Duration::zero() || group_.loss.get_ratio() > kMaxProcessLossRatio ||
-         group_.processing_delay.exceeds(kMaxProcessingDelay, now) ||
-         peer_processing_delay_.exceeds(kMaxProcessingDelay, now);
+bool Link::is_stressed() const {
+  return congestion_delay_ > Duration::zero() || processing_delay_ > kMaxProcessingDelay ||
+         group_.loss.get_ratio() > kMaxProcessLossRatio;
+}
+
+bool Link::allows_late_acks() const {
+  return congestion_delay_ > kRelaxedCongestionDelay || processing_delay_ > kMaxProcessingDelay;
 }
 
 void Link::expire_messages(MonotonicTime now) {
@@ -334,9 +346,10 @@ MonotonicTime Link::get_probe_time() const {
   if (!stall_time || std::ranges::all_of(senders_, &LaneSender::is_empty)) {
     return MonotonicTime::max();
   }
-  return std::max(reserved_probe_time_, last_probe_time_ + 2 * congestion_delay_ +
-                                            std::clamp((last_probe_time_ - *stall_time) / 16,
-                                                       kMinProbeInterval, kMaxProbeInterval));
+  return std::max(
+      reserved_probe_time_,
+      last_probe_time_ + 2 * (congestion_delay_ + processing_delay_) +
+          std::clamp((last_probe_time_ - *stall_time) / 16, kMinProbeInterval, kMaxProbeInterval));
 }
 
 MonotonicTime Link::get_deadline() const {

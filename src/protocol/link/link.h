@@ -89,7 +89,7 @@ class Link final : private LossDetector::Listener {
   // Returns a sample of the round trip, if `ack` gives one.
   std::optional<Duration> handle_ack(const AckFrame& ack, MonotonicTime arrival_time);
   void record_queue_delay(Duration network_delay, MonotonicTime now);
-  void update_congestion_delay(MonotonicTime now);
+  void update_load_delays(MonotonicTime now);
   void reset_peer_state();
   void check_levels(ProtocolLevelRange peer_levels) const;
   void write_datagrams(std::string& packet);
@@ -100,7 +100,8 @@ class Link final : private LossDetector::Listener {
   [[nodiscard]] MonotonicTime get_shard_time() const;
   [[nodiscard]] Duration get_backlog_delay() const;  // Of Lane::kStream.
   [[nodiscard]] AckUrgency get_repair_urgency() const;
-  [[nodiscard]] bool is_stressed(MonotonicTime now) const;
+  [[nodiscard]] bool is_stressed() const;
+  [[nodiscard]] bool allows_late_acks() const;
   [[nodiscard]] Duration get_bulk_pause(MonotonicTime now) const;
   [[nodiscard]] MonotonicTime get_probe_time() const;
 
@@ -119,8 +120,10 @@ class Link final : private LossDetector::Listener {
   MonotonicTime report_time_ = kDistantPast;  // When the peer sent its latest report of that.
   // The higher one of both processes, or 0 if that is as low as on a healthy network.
   Duration congestion_delay_{};
+  Duration processing_delay_{};                  // Likewise, their sum.
+  DecayingPeak peer_ack_wait_{kReportHalfLife};  // peer_processing_delay_, with a longer memory.
   MonotonicTime write_time_ =
-      kDistantPast;  // Of the last call of write_packet, which updates that.
+      kDistantPast;  // Of the last call of write_packet, which updates those.
   PathQueueMeter queue_meter_;
   MonotonicTime channel_message_time_ = kDistantPast;  // Of the last message that names a channel.
   MonotonicTime last_probe_time_ = kDistantPast;

@@ -114,13 +114,12 @@ MonotonicTime LossDetector::get_loss_time(PacketNumber number) const {
   const SentPacket& packet = packets_[number - first_number_];
   const Duration delay = estimator_.get_round_trip() + reordering_delay_ + kTimerGranularity;
   if (number < acked_limit_) return packet.send_time + delay;
-  // On a clean or congested link, the packets are more likely late than lost.
-  const bool expects_loss = estimator_.has_recent_loss() && congestion_delay_ == Duration::zero();
+  // On a clean link, or under load, the packets are more likely late than lost.
+  const bool expects_loss = estimator_.has_recent_loss() && load_delay_ == Duration::zero();
   if (timeout_count_ >= (expects_loss ? kMaxTimeoutCount : 1)) {
     return get_wait_start_time(packet) + kMaxPacketAge;
   }
-  return packet.ack_due_time + delay + 4 * estimator_.get_round_trip_variation() +
-         congestion_delay_;
+  return packet.ack_due_time + delay + 4 * estimator_.get_round_trip_variation() + load_delay_;
 }
 
 void LossDetector::resolve_packet(SentPacket& packet, State state) {

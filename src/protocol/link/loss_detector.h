@@ -49,7 +49,7 @@ class LossDetector {
   // Returns a sample of the round trip, if `ack` gives one. Throws Error("bad_message").
   std::optional<Duration> handle_ack(const AckFrame& ack, MonotonicTime arrival_time);
   // While `delay` is positive, timeouts are that much longer, and repeat one packet.
-  void set_congestion_delay(Duration delay) { congestion_delay_ = delay; }
+  void set_load_delay(Duration delay) { load_delay_ = delay; }
   void detect_losses(MonotonicTime now);
   // Declares every packet in flight lost. No acknowledgement then counts for its shards.
   void abandon_packets();
@@ -77,7 +77,7 @@ class LossDetector {
   AckRanges acked_ranges_;                        // Of the last acknowledgement.
   std::size_t bytes_in_flight_ = 0;               // Of packets with shards.
   Duration reordering_delay_{};                   // A decaying maximum.
-  Duration congestion_delay_{};
+  Duration load_delay_{};
   std::size_t timeout_count_ = 0;  // Since the last acknowledgement.
   std::optional<MonotonicTime> stall_time_;
 };
