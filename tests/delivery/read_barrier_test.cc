@@ -289,7 +289,7 @@ TEST(ReadBarrierTest, SendsFewerBarriersBehindAQueueThatNoLinkOfTheEdgeShows) {
       request_id = network.start_request("c3-n2", ViewerRequest::Kind::kPlaylist);
       network.run_for(10ms);
     }
-    const std::map<NodeId, int> result = counts;
+    std::map<NodeId, int> result = counts;
     EXPECT_EQ(network.wait_for_response(request_id).status, 200);
     return result;
   };
