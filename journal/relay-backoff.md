@@ -32,6 +32,20 @@ A barrier's duration needs no estimator, and includes every queue up the tree. I
 
 **The price.** A stream that opens under load has no second source until the load ends. Its relay's death is then found by an overdue segment, in about half a second instead of 80 ms.
 
+## On the hosts again
+
+One run before and one after these changes. The second also has changes to the links and to admission, so the gain is not theirs alone.
+
+| Per second, at the peak | Before | After |
+| --- | --- | --- |
+| Subscriptions | 30,400 | 5,700 |
+| Notices | 55,000 | 18,300 |
+| Fetches | 6,800 | 2,100 |
+| Barrier requests | 19,400 | 14,200 |
+| Subscribed renditions | 39,000 | 24,000 |
+
+The hosts still admit more viewers than they can serve, and half of those stall. Before the surge, the median segment delay was 279 ms against 238, on hosts that were 88% busy against 83%. I did not separate that from the longer spacing of barriers.
+
 ## A parent that disagreed
 
 A simulator seed broke P9 with the controllers down. A cabinet knew that its parent's first relay was suppressed, and asked the second, which did not know and answered `busy`. The other parent was dead, and with two roots there was no substitute.
