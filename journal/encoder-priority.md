@@ -32,10 +32,10 @@ A standby that encodes nothing has no measurement of its capacity.
 
 Audiences of one to three viewers displaced each other in a cycle. In the third version, about 60 ended sessions also encoded their backlogs at once, and live renditions stalled for 5 to 7 s.
 
-In that scenario the lowest renditions fill only 51% of the cores. In a variant whose late broadcasts each have one rendition of 0.18 cores, 5 of 30 late broadcasts were admitted and ran to their end, and 1,129 starts were refused. The audience stayed at 99.99% with 0.01% rebuffering, and peer packets reached 122%. Its two moves took paused renditions to the restored node.
+In that version of the scenario the lowest renditions fill only 51% of the cores. In a variant whose late broadcasts each have one rendition of 0.18 cores, 5 of 30 late broadcasts were admitted and ran to their end, and 1,129 starts were refused. The audience stayed at 99.99% with 0.01% rebuffering, and peer packets reached 122%. Its two moves took paused renditions to the restored node.
 
 ## Limits
 
-- At equal priority a new broadcast's lowest rendition displaces the upper renditions of those on air. The scenario therefore admits 34 channels and refuses none, and peer packets reach 210% of the baseline, against a goal of 110%.
-- The two remaining moves are paused renditions that go to free cores after the load ends. The scenario counts them as violations of P24.
+- The scenario now has lowest renditions that do not all fit, and still fails. In one run, 541 starts were refused, all 21 admitted broadcasts ran to their end, nothing rebuffered, and renditions returned in 5.6 s. But four leases moved for encoder load, against a limit of none, one of which counts as a violation of P24, and peer packets reached 136%, against 110%.
+- At equal priority a new broadcast's lowest rendition displaces the upper renditions of those on air. Their viewers got 68% of the bitrate in that run.
 - The controller does not move a rendition that needs more than 60% of a node's cores.
