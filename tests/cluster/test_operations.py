@@ -95,6 +95,7 @@ def test_every_metric_of_the_alert_rules_and_the_manual_exists(cluster, stream):
 
     broadcaster = stream.start_broadcaster()
     wait_until(lambda: has_metric("vmesh_channel_viewers"), "the series of a live channel")
+    wait_until(lambda: has_metric("vmesh_channel_input_bitrate_bps"), "the series of its input")
     broadcaster.finish()
     wait_until(lambda: has_metric("vmesh_channel_end_time_seconds"), "the series of an end")
     rules = (REPOSITORY / "deploy/alerts.yml").read_text()

@@ -2,7 +2,7 @@
 """An HTTPS join must be served or refused within 2 s, also past the node's CPU (B8, P10).
 
 Past its budget of handshakes, the node may close a connection before the handshake, in the same
-time. It must count each, and still answer a tenth of the joins.
+time. It must count each, and still answer a fifth of the joins.
 
 One node runs on one core for 10 ms of every 100 ms, as under a CPU quota. It gets 150 joins a
 second for 10 s. The control sends the same joins to a node without that limit.
@@ -85,7 +85,7 @@ def check_promise(build_directory, is_control):
         return (
             not counts["failed"]
             and counts["closed"] == closed_count
-            and counts["answered"] >= len(results) // (1 if is_control else 10),
+            and counts["answered"] >= len(results) // (1 if is_control else 5),
             "a response to every join, or a counted close before its handshake, within 2 s",
             f"{dict(counts)}, and the node counted {closed_count}",
         )
