@@ -120,10 +120,21 @@ TEST_F(ChannelUpdateTest, AnotherControllerFinishesAChangeOfTheLadder) {
   const auto is_initialized = [&] { return cluster.get_stored_config("final").initialized(); };
   ASSERT_TRUE(cluster.wait_until([&] { return !is_initialized(); }, 5s));
   cluster.set_paused("c2-controller", true);
-  // The stand-ins end no broadcast, so 12 s of this are the timeout for the voters.
-  ASSERT_TRUE(cluster.wait_until(is_initialized, 20s));
+  ASSERT_TRUE(cluster.wait_until(is_initialized, 10s));
   EXPECT_EQ(cluster.get_stored_config("final").generation(), 1);
   EXPECT_TRUE(cluster.get_stored_config("final").low_latency());
+}
+
+TEST_F(ChannelUpdateTest, OnlyARecoveryGivesUpTheReplicasThatMustEndThePreviousLadder) {
+  const pb::ChannelConfig previous = cluster.get_stored_config("final");
+  cluster.start_request("c2-controller", create_update({{"low_latency", true}}));
+  const auto is_initialized = [&] { return cluster.get_stored_config("final").initialized(); };
+  ASSERT_TRUE(cluster.wait_until([&] { return !is_initialized(); }, 5s));
+  for (const int index : {0, 1})
+    cluster.get_node(previous.membership().replicas(index)).lost_channels = {previous.id()};
+  EXPECT_FALSE(cluster.wait_until(is_initialized, 90s));
+  EXPECT_EQ(execute_request({.kind = Kind::kRecoverChannel, .channel = "final"})["generation"], 1);
+  EXPECT_TRUE(is_initialized());
 }
 
 TEST_F(ChannelUpdateTest, RestoreUndoesNoUpdate) {

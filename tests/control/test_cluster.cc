@@ -5,11 +5,26 @@
 #include <utility>
 
 #include "core/channel.h"
+#include "core/merge_archive.h"
 #include "core/overloaded.h"
 #include "net/peer_authorization.h"
 
 namespace vmesh::control {
 namespace {
+
+// Stand-ins give their status only for a generation that a new ladder has ended.
+void answer_retirement_query(Context& context, const PeerMessage& peer) {
+  const pb::ChannelConfig* config = context.get_directory().find_channel(peer.message.channel_id());
+  if (!peer.message.log().has_status_request() || config == nullptr ||
+      !is_retired_generation(*config)) {
+    return;
+  }
+  pb::Message reply;
+  pb::ReplicaStatus& status = *reply.mutable_log()->mutable_status_reply();
+  status.set_request_token(peer.message.log().status_request().token());
+  status.add_logs();
+  context.send(peer.source, std::move(reply));
+}
 
 void fill_merge_fields(const pb::ChannelConfig& config, const Context& context,
                        pb::ReplicaReport& report) {
@@ -157,6 +172,7 @@ void TestCluster::deliver_input(const NodeId& destination, ControllerInput input
   if (const auto node = nodes_.find(destination); node != nodes_.end()) {
     const PeerMessage& peer = std::get<PeerMessage>(input);
     node->second.agent->handle_message(peer.source, peer.message);
+    answer_retirement_query(*node->second.context, peer);
     return execute_node_effects(node->second);
   }
   if (!controllers_.contains(destination)) return;  // A node that only a backup lists.
@@ -265,6 +281,8 @@ pb::NodeReport TestCluster::create_report(const Node& node) {
       replica->set_stored_bytes(node.replica_bytes);
       replica->set_demand_bytes(node.replica_bytes);
       replica->set_on_air(node.is_on_air);
+      replica->set_retired(is_retired_generation(config));
+      if (replica->retired() && replica->active()) replica->set_end_count(config.end_count());
       replica->set_lacks_space(node.lacks_space);
     }
     if (!config.initialized() || !node.holds_leases) continue;

@@ -72,6 +72,12 @@ class HandoverTest : public testing::Test, public ScriptedCluster {
   }
 };
 
+TEST_F(HandoverTest, GenerationThatHasNotStartedIsAProblem) {
+  config.set_initialized(false);
+  config.add_archives()->mutable_membership()->add_retiring_replicas("d");
+  EXPECT_NE(diagnose_channel().find("generation_changing"), std::string::npos);
+}
+
 TEST_F(HandoverTest, TombstoneDeletesSegmentsAtOnce) {
   nodes["b"].core.reset();
   config.set_deleted(true);

@@ -403,6 +403,15 @@ bool FaultInjector::is_data_loss_repaired() {
   if (damaged_node_ == nullptr) return true;
   return std::ranges::all_of(cluster_.get_channels(), [&](const auto& entry) {
     const pb::Membership& membership = entry.second.membership();
+    // Until a new ladder has taken effect, the previous generation's replicas still vote.
+    for (const pb::ArchivedGeneration& archive : entry.second.archives()) {
+      pb::ChannelConfig previous;
+      previous.set_id(archive.id());
+      if (is_member(archive.voters(), damaged_node_->get_id()) &&
+          !Cluster::is_complete_replica(*damaged_node_, previous)) {
+        return false;
+      }
+    }
     if (is_member(membership, damaged_node_->get_id())) {
       return Cluster::is_complete_replica(*damaged_node_, entry.second);
     }

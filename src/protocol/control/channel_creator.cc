@@ -144,10 +144,10 @@ std::optional<AdminReply> ChannelCreator::await_replicas(AdminOperation& operati
   }
   std::set<NodeId> inactive;
   for (const NodeId& node_id : config.membership().replicas()) {
-    if (!operation.active_ids.contains(node_id) &&
-        !state_.get_reports().get_replica(config.id(), node_id).active()) {
-      inactive.insert(node_id);
-    }
+    // The report may expire while the previous generation ends.
+    if (state_.get_reports().get_replica(config.id(), node_id).active())
+      operation.active_ids.insert(node_id);
+    if (!operation.active_ids.contains(node_id)) inactive.insert(node_id);
   }
   if (inactive.empty()) {
     // Of the controllers that concurrently chose one standby cabinet, the last to write sees all.
@@ -233,7 +233,10 @@ bool ChannelCreator::finish_retirement(AdminOperation& operation, pb::ChannelRec
       return true;
     }
   }
-  if (context_.get_time() - operation.placement_time < kRetirementTimeout ||
+  // The voters may hold acknowledged frames that no segment has, so only an operator gives them up.
+  const bool is_forced = operation.request.kind == ControlRequest::Kind::kRecoverChannel &&
+                         operation.request.request_id != 0;
+  if (!is_forced || context_.get_time() - operation.start_time < kRetirementTimeout ||
       !has_quorum(archive.voters(), is_fenced)) {
     operation.query_replicas(context_, archive.id(), archive.voters());
     return false;
