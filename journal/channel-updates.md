@@ -32,8 +32,7 @@ The simulator (`--channel-lifecycle`, now with updates, suspensions and a restor
 | 1 of 700 | A restored store reused an `end_count` that the logs had applied |
 | 1 of 700 | Older than this work: a node that was missing in one era of etcd counted as missing in the next, so one restore started eras until the store was fenced |
 
-What remains: from the first write to the second, the channel answers 503. If its controller dies in between, that lasts until another one takes over, after 25 s.
-If etcd is lost and no node has saved the second write, the generation is initialized twice.
+From the first write to the second, the channel answers 503. [Later tests](testing-channels-and-access.md) found four more faults in that interval.
 
 ## Input
 
