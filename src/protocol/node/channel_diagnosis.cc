@@ -28,12 +28,13 @@ class Diagnosis {
       : config_(config), replies_(replies), frames_(merge_statuses(config, replies, kFrameLog)) {
     if (!check_replicas()) return;  // Without a quorum, every lease is vacant as a consequence.
     if (!config.initialized() && !config.archives().empty()) {
-      add_problem(kStalled,
-                  Error("generation_changing",
-                        "generation={} has not started; a new ladder waits for two of "
-                        "replicas=[{}]; if their data is lost, run `vmesh channel recover`",
-                        config.generation(),
-                        fmt::join(config.archives().rbegin()->membership().retiring_replicas(), ",")));
+      add_problem(
+          kStalled,
+          Error("generation_changing",
+                "generation={} has not started; a new ladder waits for two of "
+                "replicas=[{}]; if their data is lost, run `vmesh channel recover`",
+                config.generation(),
+                fmt::join(config.archives().rbegin()->membership().retiring_replicas(), ",")));
       return;
     }
     if (!config.suspended()) check_ingest();
