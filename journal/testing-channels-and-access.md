@@ -26,7 +26,7 @@ The price: merges do not run for the old generation, so a lost replica and a pow
 
 A wrong guess: `channel recover` then needed no change. The unit test passed, and real processes timed out after 19 s: the new replicas' reports expired during the wait, and each new placement restarted the 12 s.
 
-Seeds 4089, 2272 and 1915 passed before any change here; 4089's cause was fixed in the encoder. With the changes, seeds 8001 to 8800 pass.
+Seeds 4089, 2272 and 1915 passed before any change here; 4089's cause was fixed in the encoder. With the changes, seeds 8001 to 8800 pass; after the last one, to `channel recover`, only 8201 to 8400 were repeated.
 
 ## What held
 
