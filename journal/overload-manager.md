@@ -74,14 +74,14 @@ Only bytes are worth this: a top rendition costs no more messages than another, 
 ### On real hosts
 
 `tenth_size_overload` on 24 hosts of four cores, which hold about 32,000 viewers. With the gate alone, 50,000 playing fell to 8,000. With the steps above and the relay's longer timeouts, 50,000 are still admitted, and half of them stall.
-Refused viewers returned every 3 s, and took a quarter of the CPU: the schedule assumed 100 µs per retry. Four times that is the next thing to try.
+Refused viewers returned every 3 s, and took a quarter of the CPU: the schedule assumed 100 µs per retry. It now assumes four times that while a queue is long, which has not been measured there.
 
 On six-core hosts the first part nearly passes. The second collapses at 200,000 viewers, where the hosts' packet tunnels saturate; its generator was late, so that run is invalid.
 
 ## What failed, or is open
 
 - `overload_uplink` rebuffers 5 to 8%, against 2.1% with fae409b, with 566 to 592 playing against 554. Most of it follows the return of the lost node, which offers every rendition and attracts rejoins.
-  Holding the uplink's peak gave 5.3% beside 7.9% for reserving capacity for those rejoins. Withdrawing all top renditions at once gained nothing measurable. None of the three was adopted.
+  Holding the uplink's peak gave 5.3% beside 7.9% for reserving capacity for those rejoins. Withdrawing all top renditions at once gained nothing measurable.
 - `known_cpu_saturation` and `known_https_join_timeouts` held in two runs of two. Both depend on the host's speed, so CI runs unit tests instead. `known_slow_uplink_surge` held in one of two.
 - **A shared uplink is not solved.** `overload_shared_uplink` rebuffers 27 to 33%, against 75%, and acknowledgements wait up to 10 s. Each node's estimator finds that its probes succeed, at its neighbours' expense, and takes their queue for jitter.
   A floor of half of a node's peak, to protect the node that yields first, made it 61%. One node cannot tell the two apart; a cabinet's nodes would have to share their rates.
@@ -89,5 +89,5 @@ On six-core hosts the first part nearly passes. The second collapses at 200,000 
 - **The reserve for a cabinet loss is a real trade-off.** A queue's pressure is not linear in the load, so no limit gives 25% of room. With 0.6, `overload_shared_cpu` admitted 3,100 to 4,400 viewers, where fae409b serves 6,600 if only those come. With 0.75 the loss stalls viewers.
 - Pacing returning viewers costs rebuffering if their timeouts are long, since the node cannot know those. Counting the playing viewers that close during a request would be a better trigger.
 - Jitter that begins while the audience grows refuses joins until it has fallen by 40%.
-- A check that a higher priority has more of its viewers playing, over the fleet, failed in one seed of eight. Channels play on different nodes, and P29 is per node. A check of each node's replies found 2 to 6% of admissions out of order in two seeds of six, and is not in the simulator yet.
+- A check that a higher priority has more of its viewers playing, over the fleet, failed in one seed of eight. Channels play on different nodes, and P29 is per node, so the simulator checks each node's replies instead. Two seeds of six failed that too, before a refusal for a predicted queue also counted; they were not run again.
 - Under `--cpu-quota`, publishers that were disconnected all resumed at the same saturated node. It now accepts one a second, which cut the delay of seed 39 from 7.0 to 1.5 s. Seeds 38 and 70 of the first 100 still failed.

@@ -25,55 +25,40 @@ class JoinGateTest : public testing::Test {
     return request.request_count;
   }
 
-  int count_passed(int count, Resource resource = {.channel = "match"},
+  int count_passed(int count, const Resource& resource = {.channel = "match"},
                    bool limits_returns = false) {
     int passed_count = 0;
-    while (count-- > 0)
-      passed_count += gate.refuse_request(resource, ++last_id,
-                                          {limits_returns ? 100ms : 0ms, delays_refusals}, now)
-                          ? 0
-                          : 1;
+    while (count-- > 0) {
+      refusal = gate.find_refusal(resource, limits_returns ? 100ms : 0ms, now);
+      passed_count += refusal ? 0 : 1;
+    }
     return passed_count;
   }
 
   JoinGate gate;
   MonotonicTime now;
-  bool delays_refusals = true;
+  ResponsePointer refusal;  // Of the last request.
   std::uint64_t last_id = 0;
 };
 
-TEST_F(JoinGateTest, RepeatsARefusalWithinHalfASecondAndReportsTheCount) {
+TEST_F(JoinGateTest, RepeatsARefusalAndReportsTheCount) {
   EXPECT_EQ(count_passed(100), 100);
   answer_join("overloaded");
   EXPECT_EQ(count_passed(100), 8);
-  EXPECT_FALSE(gate.take_due_refusal(now + 399ms));
-  int refusal_count = 0;
-  for (; const auto refusal = gate.take_due_refusal(now + 500ms); ++refusal_count) {
-    EXPECT_EQ(refusal->response->status, 503);
-    EXPECT_THAT(refusal->response->fields, testing::ContainsRegex("Retry-After: 2[012]\r"));
-    EXPECT_THAT(*refusal->response->body, HasSubstr("overloaded"));
-  }
-  EXPECT_EQ(refusal_count, 92);
+  EXPECT_EQ(refusal->status, 503);
+  EXPECT_THAT(refusal->fields, testing::ContainsRegex("Retry-After: 2[012]\r"));
+  EXPECT_THAT(*refusal->body, HasSubstr("overloaded"));
   EXPECT_EQ(answer_join("overloaded"), 93);
   EXPECT_EQ(answer_join("overloaded"), 1);
 }
 
-TEST_F(JoinGateTest, SendsAnUndelayedRefusalAheadOfDelayedOnes) {
-  answer_join("overloaded");
-  count_passed(100);
-  delays_refusals = false;
-  ASSERT_EQ(count_passed(1), 0);
-  EXPECT_EQ(gate.take_due_refusal(now).value().waiter_id, last_id);
-  EXPECT_FALSE(gate.take_due_refusal(now));
-}
-
-TEST_F(JoinGateTest, PassesProbesAndTwoJoinsPerAdmissionUntilRefusalsEnd) {
+TEST_F(JoinGateTest, PassesProbesAndThreeJoinsPerAdmissionUntilRefusalsEnd) {
   answer_join("overloaded");
   count_passed(100);
   now += 500ms;
   EXPECT_EQ(count_passed(100), 1);
   answer_join("");
-  EXPECT_EQ(count_passed(100), 2);
+  EXPECT_EQ(count_passed(100), 3);
   now += 2s;
   EXPECT_EQ(count_passed(100), 100);
 }
@@ -96,8 +81,7 @@ TEST_F(JoinGateTest, PassesAdmittedViewersAtTheRateThatTheNodeAllows) {
   now += 100ms;
   EXPECT_EQ(count_passed(100, rejoin, true), 100);
   EXPECT_EQ(count_passed(100, playlist, true), 1);
-  EXPECT_THAT(gate.take_due_refusal(now + 1s).value().response->fields,
-              testing::ContainsRegex("Retry-After: 1[123]\r"));
+  EXPECT_THAT(refusal->fields, testing::ContainsRegex("Retry-After: 1[123]\r"));
 }
 
 TEST_F(JoinGateTest, RepeatsTheFailureOfAJoinsBarrier) {

@@ -20,6 +20,7 @@ constexpr int kLossSampleIndex = 3;
 constexpr Duration kCabinetLossDuration = 12s;
 constexpr Duration kRecoveryTimeout = 15s;
 constexpr double kUnlimitedRate = 1e8;
+constexpr double kMinAudienceRatio = 0.9;
 constexpr double kMinPlayingRatio = 0.99;
 
 link::LinkStatistics sum_link_statistics(const Cluster& cluster, Thread thread) {
@@ -114,6 +115,13 @@ void SharedBottleneck::run_overload() {
     problems.push_back(fmt::format("{} s after the overload: {}", to_seconds(kRecoveryTimeout),
                                    find_missing_service()));
   }
+  if (checks(BottleneckCheck::kAudience) &&
+      static_cast<double>(worst.playing_count) <
+          kMinAudienceRatio * static_cast<double>(base_count)) {
+    problems.push_back(fmt::format("only {} viewers played, and {} before the overload",
+                                   worst.playing_count, base_count));
+  }
+  admission_audit_.check_order();
   require(problems.empty(), "P15", "{}", fmt::join(problems, "; "));
   for (Player& player : players_) player.stop_playing();
   // The final checks fetch every retained segment at once.
@@ -165,12 +173,13 @@ SharedBottleneck::Sample SharedBottleneck::limit_hosts() {
 
 SharedBottleneck::Sample SharedBottleneck::take_sample() {
   std::map<std::string, std::size_t> message_counts;
-  if (environment_.is_tracing(TraceLevel::kEvents)) {
-    cluster_.get_context().observe_message = [&](const Process&, const Process&,
-                                                 const pb::Message& message, std::size_t) {
-      ++message_counts[net::format_message_kind(net::get_message_kind(message))];
-    };
-  }
+  cluster_.get_context().observe_message = [&](const Process& source, const Process& destination,
+                                               const pb::Message& message, std::size_t) {
+    ++message_counts[net::format_message_kind(net::get_message_kind(message))];
+    if (!message.delivery().has_admit_request() && !message.delivery().has_admit_reply()) return;
+    admission_audit_.record_message(source.get_id(), destination.get_id(), message.delivery(),
+                                    ranks_.at(message.channel_id()), environment_.get_time());
+  };
   const std::array initial_statistics = {sum_link_statistics(cluster_, Thread::kMain),
                                          sum_link_statistics(cluster_, Thread::kDelivery)};
   environment_.run_for(kSampleInterval);
@@ -222,6 +231,7 @@ void SharedBottleneck::observe_leases() {
     if (event.name == "lease_lost" && event.detail == "expired")
       ++move_counts_[prefix + "abandoned"];
     if (event.name != "lease_acquired") return;
+    ranks_[event.log_id.channel_id] = select_priority_rank(event.channel, cluster_.get_scenario());
     const Process* previous_holder = std::exchange(holders_[event.log_id], &process);
     if (lost_logs_.erase(event.log_id) != 0 || players_.empty() || previous_holder == &process) {
       return;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "sim/admission_audit.h"
 #include "sim/fault_injector.h"
 #include "sim/player.h"
 #include "sim/shared_resources.h"
@@ -55,6 +56,8 @@ class SharedBottleneck {
   FaultInjector& faults_;
   std::deque<Host> hosts_;
   std::deque<Player> players_;
+  AdmissionAudit admission_audit_;
+  std::map<ChannelId, int> ranks_;
   std::map<LogId, const Process*> holders_;
   std::set<LogId> lost_logs_;  // Their holder has lost power, and has no successor yet.
   std::map<std::string, std::size_t> move_counts_;  // By cause, except off a lost process.

@@ -243,7 +243,7 @@ void DeliveryHost::sample_resources() {
        .is_short_of_cpu = overload_status_.is_short_of_cpu,
        .deflects_viewers = overload_status_.deflects_viewers,
        .returning_viewers_per_second = overload_status_.returning_viewer_limit,
-       .delays_refusals = overload_status_.delays_refusals,
+       .repeats_refusals = overload_status_.repeats_refusals,
        .join_share = overload_status_.join_share,
        .handshakes_per_second = overload_status_.handshake_limit});
   update_snapshot();

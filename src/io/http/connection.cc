@@ -176,7 +176,7 @@ void Connection::request_resource(std::string_view target, bool is_repeated) {
     }
     resource.secure = tls_ != nullptr;
     resource.is_playing = is_playing_ && resource.kind == ViewerRequest::Kind::kPlaylist;
-    if (refuse_new_viewer(resource)) return;
+    if (auto refusal = find_repeated_refusal(resource)) return set_response(std::move(refusal));
     if (const std::size_t offset = target.find('?');
         resource.kind == ViewerRequest::Kind::kPlaylist && offset != std::string_view::npos) {
       request_options_.query = target.substr(offset);
@@ -217,12 +217,11 @@ ResponsePointer Connection::find_steering_response(const Resource& resource) {
                          ContentKind::kSteering);
 }
 
-bool Connection::refuse_new_viewer(const Resource& resource) {
-  return (resource.kind == ViewerRequest::Kind::kJoin ||
-          (resource.kind == ViewerRequest::Kind::kPlaylist && !is_playing_)) &&
-         context_.join_gate.refuse_request(
-             resource, id_, {context_.shared->return_interval, context_.shared->delays_refusals},
-             context_.now);
+ResponsePointer Connection::find_repeated_refusal(const Resource& resource) {
+  const bool is_new_viewer = resource.kind == ViewerRequest::Kind::kJoin ||
+                             (resource.kind == ViewerRequest::Kind::kPlaylist && !is_playing_);
+  if (!is_new_viewer || !context_.shared->repeats_refusals) return nullptr;
+  return context_.join_gate.find_refusal(resource, context_.shared->return_interval, context_.now);
 }
 
 bool Connection::should_deflect(const Resource& resource) {

@@ -56,8 +56,8 @@ struct SharedServerState {
   std::atomic<Duration> handshake_interval{};  // Of each worker.
   std::atomic<double> join_share = 0.8;
   std::atomic<bool> deflects_viewers = false;
-  std::atomic<bool> delays_refusals = true;
-  std::atomic<Duration> return_interval{};  // See JoinGate::Limits.
+  std::atomic<bool> repeats_refusals = false;
+  std::atomic<Duration> return_interval{};  // See JoinGate::find_refusal.
   std::atomic<bool> is_short_of_cpu = false;
   HeapTrimmer heap_trimmer;
   BodyFileStore body_files;
@@ -168,8 +168,8 @@ class Connection {
   void request_resource(std::string_view target, bool is_repeated);
   // Returns null unless `resource` is a steering request that needs no core request.
   [[nodiscard]] ResponsePointer find_steering_response(const Resource& resource);
-  // Returns true if the JoinGate answers the request.
-  [[nodiscard]] bool refuse_new_viewer(const Resource& resource);
+  // Returns null unless the JoinGate answers the request.
+  [[nodiscard]] ResponsePointer find_repeated_refusal(const Resource& resource);
   [[nodiscard]] bool should_deflect(const Resource& resource);
   void reject_input(int status, const Error& error);
   void finish_response();

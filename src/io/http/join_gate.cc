@@ -10,11 +10,8 @@ namespace {
 constexpr Duration kRefusalLifetime = 2s;
 constexpr Duration kProbeInterval = 500ms;
 constexpr int kInitialCreditCount = 8;
-constexpr int kCreditsPerAdmission = 2;
+constexpr int kCreditsPerAdmission = 3;
 constexpr int kMaxCreditCount = 256;
-// Slows clients that ignore Retry-After. Refusals of one interval share a wakeup.
-constexpr Duration kRefusalDelay = 400ms;
-constexpr Duration kSendInterval = 100ms;
 constexpr int kMaxAdmittedRetryAfterS = 11;  // Such a viewer must not wait behind new ones.
 constexpr Duration kReturnBurstDuration = 250ms;
 constexpr Duration kJoinLifetime = 10s;
@@ -35,41 +32,33 @@ std::array<ResponsePointer, 3> render_refusals(const ViewerResponse& response, i
 
 }  // namespace
 
-bool JoinGate::refuse_request(const Resource& resource, WaiterId waiter_id, Limits limits,
-                              MonotonicTime now) {
-  if (channels_.empty() || resource.is_relative) return false;
+ResponsePointer JoinGate::find_refusal(const Resource& resource, Duration return_interval,
+                                       MonotonicTime now) {
+  if (channels_.empty() || resource.is_relative) return nullptr;
   const auto entry = channels_.find({std::string(resource.channel), resource.secure});
   if (entry == channels_.end() || now - entry->second.refusal_time >= kRefusalLifetime)
-    return false;
+    return nullptr;
   Channel& channel = entry->second;
   const bool is_admitted_viewer =
       resource.kind != ViewerRequest::Kind::kJoin || is_admitted(resource.query);
   if (is_admitted_viewer) {
-    if (limits.return_interval == 0s || next_return_time_ <= now) {
+    if (return_interval == 0s || next_return_time_ <= now) {
       if (resource.kind == ViewerRequest::Kind::kPlaylist) {
         next_return_time_ =
-            std::max(next_return_time_, now - kReturnBurstDuration) + limits.return_interval;
+            std::max(next_return_time_, now - kReturnBurstDuration) + return_interval;
       }
-      return false;
+      return nullptr;
     }
   } else if (channel.credit_count > 0) {
     --channel.credit_count;
-    return false;
+    return nullptr;
   } else if (now - channel.probe_time >= kProbeInterval) {
     channel.probe_time = now;
-    return false;
+    return nullptr;
   }
   ++channel.unreported_count;
   const auto& responses = is_admitted_viewer ? channel.admitted_responses : channel.responses;
-  Refusal refusal{waiter_id, responses.at(++refusal_count_ % responses.size()), now};
-  if (limits.delays_refusals) {
-    const MonotonicTime time = now + kRefusalDelay + kSendInterval;
-    refusal.send_time = time - time.time_since_epoch() % kSendInterval;
-    refusals_.push_back(std::move(refusal));
-  } else {
-    refusals_.push_front(std::move(refusal));
-  }
-  return true;
+  return responses.at(++refusal_count_ % responses.size());
 }
 
 void JoinGate::record_request(ViewerRequest& request, MonotonicTime now) {
@@ -116,17 +105,6 @@ void JoinGate::remove_expired(MonotonicTime now) {
   });
   std::erase_if(joins_,
                 [&](const auto& entry) { return now - entry.second.time >= kJoinLifetime; });
-}
-
-std::optional<JoinGate::Refusal> JoinGate::take_due_refusal(MonotonicTime now) {
-  if (get_next_send_time() > now) return std::nullopt;
-  Refusal refusal = std::move(refusals_.front());
-  refusals_.pop_front();
-  return refusal;
-}
-
-MonotonicTime JoinGate::get_next_send_time() const {
-  return refusals_.empty() ? MonotonicTime::max() : refusals_.front().send_time;
 }
 
 }  // namespace vmesh::http

@@ -120,7 +120,7 @@ void ViewerServer::set_limits(const ViewerLimits& limits) {
                                  : Duration::zero();
   shared_->handshake_interval =
       from_seconds(static_cast<double>(workers_.size()) / limits.handshakes_per_second);
-  shared_->delays_refusals = limits.delays_refusals;
+  shared_->repeats_refusals = limits.repeats_refusals;
   shared_->join_share = limits.join_share;
 }
 

@@ -73,8 +73,8 @@ struct ViewerLimits {
   // While a channel's joins are refused, this limits its admitted viewers that do not play here
   // yet.
   std::optional<double> returning_viewers_per_second;
-  bool delays_refusals = true;  // That slows the clients that ignore Retry-After.
-  double join_share = 1;        // Of a busy thread, for the connections that do not play yet.
+  bool repeats_refusals = false;  // See JoinGate.
+  double join_share = 1;          // Of a busy thread, for the connections that do not play yet.
   double handshakes_per_second = 1e6;  // The threads share them equally. Above 0.
 };
 

@@ -182,7 +182,6 @@ int Worker::get_wait_timeout_ms() const {
   const MonotonicTime wake_time = std::min(
       {next_tick_time_, context_.scheduler.get_next_grant_time(),
        context_.coalescer.get_next_deadline(), context_.backlog.get_next_measurement_time(),
-       context_.join_gate.get_next_send_time(),
        handshake_queue_.empty()
            ? MonotonicTime::max()
            : std::min(next_handshake_time_, context_.now + kHandshakeBurstDuration)});
@@ -303,9 +302,6 @@ void Worker::add_connection(FileDescriptor descriptor, bool secure) {
 void Worker::distribute_responses() {
   for (const RequestCoalescer::Delivery& delivery : context_.coalescer.take_deliveries()) {
     for (const WaiterId waiter : delivery.waiters) set_response(waiter, delivery.response);
-  }
-  while (const auto refusal = context_.join_gate.take_due_refusal(context_.now)) {
-    set_response(refusal->waiter_id, refusal->response);
   }
 }
 

@@ -81,6 +81,8 @@ constexpr double kLateJoinShare = 0.5;
 constexpr double kLateHandshakeShare = 0.25;
 constexpr double kMinHandshakeShare = 0.25;  // Of the CPU time. With less, they are not limited.
 constexpr double kRequestsPerAdmission = 3;
+// On a saturated host, each of a retry's wakeups and packets is handled alone.
+constexpr double kSharedRetryCostFactor = 4;
 constexpr int kRetrySpreadS = 3;
 constexpr double kRewindShare = 0.03;
 
@@ -235,7 +237,8 @@ void OverloadManager::record_refusals(std::uint32_t count, bool is_secure) {
   shed_counts_.at(static_cast<std::size_t>(Action::kJoin)) += count;
   // Threads that keep waiting have no more CPU time than they get.
   const double cores = held_queue_pressure_.get_pressure() >= kPackUtilization
-                           ? std::min(triggers_.get_capacity_cores(), triggers_.get_used_cores())
+                           ? std::min(triggers_.get_capacity_cores(), triggers_.get_used_cores()) /
+                                 kSharedRetryCostFactor
                            : triggers_.get_capacity_cores();
   retry_schedule_.add_retries(context_.get_time(), count, is_secure, cores,
                               triggers_.get_egress_limit_bps());
@@ -286,7 +289,7 @@ OverloadManager::Status OverloadManager::get_status() const {
           // a withdrawn rendition again.
           .deflects_viewers = triggers_.is_saturated() && ladder_.is_exhausted(kPriorityCount - 1),
           .returning_viewer_limit = get_returning_viewer_limit(),
-          .delays_refusals = may_delay_refusals()};
+          .repeats_refusals = !may_delay_refusals()};
 }
 
 void OverloadManager::fill_report(pb::NodeReport& report) const {
@@ -391,13 +394,13 @@ bool OverloadManager::has_capacity(Bound bound, int rank, bool is_carried) const
 
 bool OverloadManager::is_loaded() const {
   return triggers_.is_saturated() || triggers_.get_sustained_utilization() >= kPackUtilization ||
-         held_queue_pressure_.get_pressure() >= get_busy_queue_pressure();
+         held_queue_pressure_.get_pressure() * (1 + kMaxGrowth) >= get_busy_queue_pressure();
 }
 
 // Viewers that have timed out return together, and would make those that still play time out too.
 std::optional<double> OverloadManager::get_returning_viewer_limit() const {
   if (context_.get_time() - saturation_time_ >= kProtectionDuration) return std::nullopt;
-  if (get_queue_pressure() >= kMaxFullQueuePressure) return kLateReturningRate;
+  if (get_queue_pressure() >= kLateQueuePressure) return kLateReturningRate;
   return std::max(kReturningShare * demand_.count_viewers(), kMinReturningRate);
 }
 
@@ -462,9 +465,8 @@ void OverloadManager::update_peaks(Duration interval) {
   const MonotonicTime now = context_.get_time();
   if (now - std::ranges::max(refusal_times_) >= kEpisodeGap) episode_time_ = now;
   const bool has_changed = now - ladder_.get_change_time() < kSettleDuration;
-  // The uplink's utilization is steady enough without.
   held_utilization_.add_sample(triggers_.get_utilization(), demand_.count_viewers(), interval,
-                               has_changed || !triggers_.is_cpu_bound() ? 0s : now - episode_time_);
+                               has_changed ? 0s : now - episode_time_);
   held_queue_pressure_.add_sample(get_queue_pressure(), demand_.count_viewers(), interval,
                                   has_changed ? 0s : now - episode_time_);
   if (get_queue_pressure() < kLateQueuePressure && !context_.is_saturated())
@@ -492,7 +494,12 @@ void OverloadManager::update_withdrawals() {
   if (now - ladder_.get_change_time() < kSettleDuration) return;
   if (needs_withdrawal() || needs_relay_withdrawal()) {
     withdraws_from_peers_ |= needs_relay_withdrawal();
-    if (ladder_.withdraw_next(now)) handle_withdrawal_change(true);
+    // If the lowest renditions keep the uplink busy, no others fit.
+    const bool needs_lowest = !triggers_.is_cpu_bound() && is_refusing_joins() &&
+                              predict_lowest_utilization(kPriorityCount - 1) >= kBusyUtilization;
+    if (needs_lowest ? ladder_.withdraw_below(now, kPriorityCount) : ladder_.withdraw_next(now)) {
+      handle_withdrawal_change(true);
+    }
   } else if (busy_time_ < now) {
     WithdrawalLadder::Shares shares{};
     for (int rank = 0; rank < kPriorityCount; ++rank) {

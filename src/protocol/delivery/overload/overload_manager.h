@@ -46,7 +46,7 @@ class OverloadManager {
     bool is_short_of_cpu = false;
     bool deflects_viewers = false;
     std::optional<double> returning_viewer_limit;
-    bool delays_refusals = true;
+    bool repeats_refusals = false;
   };
 
   explicit OverloadManager(Context& context);
