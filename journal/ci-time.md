@@ -31,7 +31,7 @@ On f7dabeb with warm caches, the whole run took 886 s: lint and builds 118, unit
 
 - GCC 12 reports false `-Warray-bounds` errors in `std::string` with a precompiled header. That warning is now off; AddressSanitizer covers it at run time.
 - ccache shares objects between checkouts only if they have the same precompiled header file, which GCC does not write reproducibly. The header must itself come from the cache, so `./run` sets ccache's options.
-- The test of a deliberate defect searches seeds until one detects it, and every protocol change reshuffles them. `merge_keeps_names` moved to seed 206 (7 of 400 detect it), which takes over 15 minutes under AddressSanitizer. The search now uses eight threads, over the same seeds.
+- The test of a deliberate defect searches seeds until one detects it, and every protocol change reshuffles them. `merge_keeps_names` moved to seed 206 (7 of 400 detect it), which takes over 15 minutes under AddressSanitizer. The search now uses eight threads, over the same seeds. It still took 463 s of ctest's limit of 900 s, with 4 of 400 seeds detecting it, so it starts at seed 201 and wraps around.
 - Three of release 0.4.0's tests failed once at a load of 120 from compilers: two of browsers, and one of encoder overload. So no compiler runs beside the tests.
 - A test that needs `VMESH_TEST_HOOKS` does not run on the release build. One of them was broken for an hour by the split of the cores, unseen.
 

@@ -127,6 +127,8 @@ struct Defect {
   std::string name;
   std::set<std::string> promises;  // A violation of one of these counts as detection.
   RunOptions options;
+  // The search starts here and wraps around, so this changes only its duration.
+  std::uint64_t first_seed = 1;
 };
 
 void PrintTo(const Defect& defect, std::ostream* stream) {
@@ -141,9 +143,11 @@ class DefectTest : public testing::TestWithParam<Defect> {
 TEST_P(DefectTest, ViolatesTheExpectedPromise) {
   set_defect(GetParam().name);
   const Defect& defect = GetParam();
-  for (std::uint64_t first_seed = 1; first_seed <= kMaxDetectionSeed; first_seed += kThreadCount) {
+  for (std::uint64_t first_index = 0; first_index < kMaxDetectionSeed;
+       first_index += kThreadCount) {
     std::map<std::uint64_t, std::future<RunResult>> runs;
-    for (std::uint64_t seed = first_seed; seed < first_seed + kThreadCount; ++seed) {
+    for (std::uint64_t index = first_index; index < first_index + kThreadCount; ++index) {
+      const std::uint64_t seed = (defect.first_seed - 1 + index) % kMaxDetectionSeed + 1;
       runs[seed] = std::async(std::launch::async,
                               [seed, &defect] { return run_simulation(seed, defect.options); });
     }
@@ -165,7 +169,7 @@ INSTANTIATE_TEST_SUITE_P(
                     Defect{"unconfirmed_live_edge", {"P8"}},
                     Defect{"empty_disk_votes", {"P5", "P7", "P8", "P11"}},
                     Defect{"unchecked_evidence", {"P5", "P7"}, {.runs_second_failure = true}},
-                    Defect{"merge_keeps_names", {"P5"}, {.runs_second_failure = true}},
+                    Defect{"merge_keeps_names", {"P5"}, {.runs_second_failure = true}, 201},
                     Defect{"single_copy_commit", {"P27"}, {.low_latency = true}},
                     Defect{"stale_playlist", {"P27"}, {.low_latency = true}},
                     Defect{"stale_policy", {"P31"}}, Defect{"early_expiry", {"P3"}},
