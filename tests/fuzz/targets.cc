@@ -51,7 +51,8 @@ Seeds create_peer_datagram_seeds() {
 // A lossy link with messages in flight on each lane.
 struct BusyLink {
   explicit BusyLink(link::LinkId id) : link(id, group) {
-    for (int index = 0; index < 20; ++index) group.loss.record_packet(/*begins_loss=*/index == 0);
+    for (int index = 0; index < 20; ++index)
+      group.loss.record_packet(/*lost_count=*/index == 0 ? 1 : 0);
     for (const Lane lane : {Lane::kDatagram, Lane::kStream, Lane::kBulk}) {
       link.queue_message({lane, {}, std::string(lane == Lane::kBulk ? 2000 : 20, 'x')}, {});
     }
