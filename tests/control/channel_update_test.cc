@@ -64,6 +64,20 @@ TEST_F(ChannelUpdateTest, ChangesOnlyTheNamedSettingsAndNullSelectsTheDefault) {
   EXPECT_EQ(updated.stream_key_hash(), created.stream_key_hash());
 }
 
+TEST_F(ChannelUpdateTest, RefusesNullForPlaybackAndSuspendedAndChangesNothing) {
+  const json before = update_channel({{"playback", "signed"}, {"suspended", true}});
+  for (const std::string field : {"playback", "suspended"}) {
+    const TestCluster::Reply reply =
+        send_request(create_update({{field, nullptr}, {"priority", "high"}}));
+    EXPECT_EQ(reply.status, 400);
+    EXPECT_THAT(reply.body.dump(), HasSubstr(field + "=null"));
+  }
+  EXPECT_EQ(update_channel(json::object())["etag"], before["etag"]);
+  const json after = update_channel({{"playback", "public"}, {"suspended", false}});
+  EXPECT_EQ(after["playback"], "public");
+  EXPECT_EQ(after["suspended"], false);
+}
+
 TEST_F(ChannelUpdateTest, OneOfTwoUpdatesWithOneEtagSucceedsAlthoughWriteResultsAreLost) {
   const std::string etag = update_channel(json::object())["etag"];
   cluster.set_write_results_lost(true);

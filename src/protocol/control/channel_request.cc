@@ -269,6 +269,13 @@ void check_rotation_request(std::string_view body) {
 
 ChannelUpdate parse_update_request(std::string_view body, pb::Codec codec) {
   const Json request = parse_body(body, list_fields({}));
+  // Their defaults grant access, and a client may serialize an unset field as null.
+  for (const char* name : {"playback", "suspended"}) {
+    if (request.contains(name) && request.at(name).is_null()) {
+      throw Error("bad_request", "{}=null, expected a value; omit the field to keep its setting",
+                  name);
+    }
+  }
   ChannelUpdate update;
   update.values.set_codec(codec);
   parse_settings(request, update.values);

@@ -12,7 +12,7 @@ namespace vmesh::control {
 // Throws Error with the code bad_request, bad_name, bad_ladder or unsupported.
 [[nodiscard]] pb::ChannelConfig parse_channel_request(std::string_view body);
 // Parses the body of PATCH /v1/channels/NAME for a channel with `codec`. A null selects the
-// default. Throws as above.
+// default, and is invalid for `playback` and `suspended`. Throws as above.
 [[nodiscard]] ChannelUpdate parse_update_request(std::string_view body, pb::Codec codec);
 // Throws Error("bad_request") unless `body` is valid for POST /v1/channels/NAME/rotate-key.
 void check_rotation_request(std::string_view body);
