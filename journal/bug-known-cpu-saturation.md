@@ -1,6 +1,6 @@
 # A cluster on a saturated core almost stops
 
-**Partly fixed.** Known from earlier runs; a model that tested the known limits reproduced it. `tests/bugs/history/known_cpu_saturation.py` still shows the rest, as an expected failure.
+**Partly fixed.** Known from earlier runs; a model that tested the known limits reproduced it. `tests/bugs/history/known_cpu_saturation.py` showed the rest until [the overload manager](overload-manager.md#what-failed-or-is-open).
 
 **How it showed.** With 24 low-latency channels at 60 fps on six nodes that share one core, acknowledgements and the lowest rendition were 33 and 27 s late after 30 s. Nothing was refused.
 

@@ -96,3 +96,13 @@ Fourteen histories ran on the new code at 1% loss, each with about six random fa
 Eight were clean, and one had the open finding above. Four others shed without overload by the checker's estimate (P15), on a crowded machine. One of those, before the manager, also violated P29; in another, two renditions moved three times in a one-way partition (P18), which a rerun on a later build did not repeat.
 The last ran on two saturated cores at cda5c99c and missed most deadlines; it passed on four at 4a2db677.
 `node_share`, the reconnect storm and the cabinet loss at 70% were not run: the machine never had their cores free.
+
+## The simulator's open seeds
+
+At 06974555. The scripts in `tests/bugs/capacity/` run these, and need new seeds whenever the simulator's draws change: 38, 70, 221 and 299, which failed earlier, now pass.
+
+| Profile | Seeds run | Failures |
+| --- | --- | --- |
+| `--degraded-link` | 1 to 400, and about 700 more | P9 in 639, 645, 653, 730 and 1069 |
+| `--cpu-quota` | 101 to 400, and most below | P15 in 271 and 297; P18 in 93 |
+| `--shared-bottleneck` | 1 to 12 | **All miss the return**: 225 to 285 of 300 viewers play after 15 s. About half did before `Retry-After` was spread further, which is the likely cause. Seed 5 also moves a lease, and seed 8 keeps only 84% of its audience |
