@@ -12,6 +12,7 @@ Tried as a backend and its viewers would, on local clusters of 4 to 6 cabinets, 
 | A ladder change after a merge left the earlier playlists at 503 | They stayed so after the absent replica returned: an archive's merge is never verified. By the code, frames that only this replica held would be lost | The change waits for that replica, its removal, or the retention. The playlists then end |
 | A controller's death between the two writes stopped the channel for 25.2 s | SIGKILL at its `channel_placed` | The owner takes over after 3 s; measured 3.1 s |
 | `DELETE` with an outdated `If-Match` deleted the channel | `rotate-key` ignored it too | Both, and `end`, answer 412 |
+| `"playback": null` made a signed channel public, and `"suspended": null` lifted a suspension | Null selected the default, and a backend can serialize an unset field so | An update refuses both with 400. Ignoring them would give null two meanings in one body |
 | `nbf=time.time()` was refused for up to 1 s | The node rounds its time down | The current second counts |
 | Two replicas sent their read barriers to a lost cabinet for 5 s | The extra WAL entry changed `--maintenance` seed 1, which then failed P9 | Fixed in the relay tree, with a unit test. The seed's run could not be repeated on the fixed code |
 | **Open:** the first viewer of an on-demand channel with a long GOP waits 4.3 to 4.9 s in the page | The page waits for three segments. hls.js and video.js start in 0.5 s, and Shaka in 0.4 s with one stall of 1.2 s. With a 2 s GOP all four start on the source in 0.4 s | `video/page-starts-on-demand-late`. Starting on one segment risks Shaka's stall; starting the encoder earlier needs frames that the log has trimmed |
@@ -43,7 +44,7 @@ Seeds 4089, 2272 and 1915 passed before any change here; 4089's cause was fixed 
 | Restores | Power loss of every node, an empty etcd and an older backup revive no viewer and no key, also if a new key has the deleted one's id |
 | On demand | With both GOPs: the idle and the running primary's cabinet paused, `always` and back on air, the restart after 60 s through nginx with a session. The first playlist took at most 1 s, and requests without a session start no encoder |
 
-Surprising, and left: `"ladder": []` selects the default ladder, and `"playback": null` makes a channel public, so a client that sends null for unset fields must omit them.
+Surprising, and left: `"ladder": []` selects the default ladder, and null selects the default of most settings, so a client that sends null for unset fields must omit them.
 An off-air update of any setting applies a pending ladder at once. nginx logs the second session of a path that has two.
 
 Not tried: HTTPS viewers, Firefox, overload, and a revocation list near its limit.
@@ -60,3 +61,19 @@ Not tried: HTTPS viewers, Firefox, overload, and a revocation list near its limi
 | `RecreatedChannelReusesNoPlaylistUrl` | One unknown name now gets 503 by design, and another keeps the 404. As strict otherwise |
 | `NameFromBeforeALongPauseEndsWithTheBroadcast` | Stricter |
 | `RefusesUnknownVersion`, the encoder pool's nice value, the viewer server's steering counts, `empty-node-verifies-empty-etcd`, the etcd member policy, `tests/cluster/support/` | As strict |
+
+### From 4a2db677 to 06974555
+
+Read by a reviewer who wrote none of these changes.
+
+| Test | Verdict |
+| --- | --- |
+| Simulator, disk faults count an old generation's voters | **Fewer faults, and no check changed.** A second loss of synced data now waits until the first node is a complete replica of the ending generation too. That is the stated fault model, and the rule for a running channel, so seeds 7046 and 8239 were outside it. The wait ends when the second write removes the voters. No seed now loses two voters' data; `OnlyARecoveryGivesUp...` covers that with stand-ins, and checks no media |
+| `AnotherControllerFinishesAChangeOfTheLadder`, and its stand-ins | Stricter: 10 s instead of 20, and the change ends by the voters' replies instead of a timeout |
+| Fleet simulator, P15 | **Weaker** below 20 cabinets: it allows refusals from 70% of the uplinks instead of 84%. That is P15's own limit, and the default of 60 cabinets is unchanged |
+| Simulator, P31 | **Weaker in half of the signed seeds**, whose channels start public. A join without a session passes at any time, however long ago the signing was confirmed, and nothing requires that a channel is signed. Intruders are still checked from the confirmation on, which is new coverage. The other half is as strict |
+| Simulator, shared bottleneck | Stricter: it adds the audience and P29. Its new test in CI runs one seed and **skips the return within 15 s**, which that seed misses |
+| `JoinGateTest` | One case went with the queue of delayed refusals. Slightly weaker: the status and fields of the last refusal are checked instead of all 92, and the counts are kept. Three joins per admission instead of two follows the code, and is as exact |
+| `history/known_cpu_saturation` | It left `open_bugs.txt` after holding in two runs, and is not in `regressions.txt`, so **only `--bugs=all` runs it** |
+| `history/known_https_join_timeouts` | Stricter: a fifth of the joins must be answered instead of a tenth |
+| `test_every_metric...`, `NamesTheCauseOfEachRefusedToken`, `ReadBarrierTest`, `MovePolicyTest` | As strict: one more wait, one more case, a removed `const`, and formatting |
