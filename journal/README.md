@@ -31,6 +31,7 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Parity and acknowledgements only where someone waits](message-urgency.md)
 - [Queues by class, and credit for the bulk lane](receiver-backlog.md)
 - [Slow hosts](slow-hosts.md)
+- [A queue that every node shares](shared-congestion.md)
 
 ## Storage
 
@@ -54,6 +55,8 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [The scaler's cost](video-scaling.md)
 - [One node and one decoder for an H.264 ladder](ladder-placement.md)
 - [Encoder pool and synthetic checkpoints](encoder-pool.md)
+- [Shedding encoders by priority](encoder-priority.md)
+- [Transcoding on demand](on-demand-transcoding.md)
 
 ## Delivery
 
@@ -84,6 +87,15 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [The CPU time of a relayed byte: halved, and short of the goal](relay-bytes.md)
 - [Two cores in a node](two-cores.md)
 - [What a join may say about a broadcast that it has not seen](variant-attributes.md)
+- [One overload manager](overload-manager.md)
+- [The overload manager and delivery sets on real hosts](overload-on-real-hosts.md)
+- [Overload on one machine](overload-scenarios.md)
+- [One region for the fleet, on real hosts](regions-on-real-hosts.md)
+- [A stalled channel, and the joins that spread it](rejoin-collapse.md)
+- [Barriers and probes that fall under load](relay-backoff.md)
+- [The relay's messages: a late barrier, and the cost of polling](relay-messages.md)
+- [Redirecting to a returned rendition](rendition-redirect.md)
+- [Signed playback](signed-playback.md)
 
 ## Control plane
 
@@ -97,6 +109,7 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [What a large fleet costs, and what to do about cold channels](fleet-scale.md)
 - [The control plane for 100,000 channels](control-plane-scale.md)
 - [Placement: one node per ladder, zones, and budgets for what is on air](zones-and-budgets.md)
+- [Updating a channel](channel-updates.md)
 
 ## Security
 
@@ -136,6 +149,9 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Running and checking the whole fleet](fleet-benchmark.md)
 - [Where the time goes at full size: release 0.4.0](full-size-0.4.0.md)
 - [A tenth of the fleet, before and after the first changes](tenth-size.md)
+- [Preparing vmesh-bench for 252 hosts](fleet-tool-at-full-size.md)
+- [The whole fleet, with delivery sets and the overload manager](full-size-sets.md)
+- [Testing channel updates, signed playback and on-demand transcoding](testing-channels-and-access.md)
 
 [Checks of the integrated 0.3.0 code](release-checks.md) has the runs of whole scenarios, and the defects that they found.
 

@@ -84,3 +84,5 @@ One run each, before the shorter frame batches, on shared cores at load averages
 - **The last chunks** of a ladder leave apart, each with its own commit record, because none may wait.
 - **A tenth of 1,000 processes and 500 channels** (90 nodes, 47 channels at 2 frames/s that start together, a cabinet loss) saturated its three cores, which other work shared, and **failed**: 7 P9 and 43 P14, and a failover p99 of 1,243 ms.
   Between the start and the loss, the delay's p99 was 125 ms. The log threads took 0.80 cores, the delivery threads 1.05 for the probes, and handshakes 0.16. No cabinet got more than 17% of the takeovers, and no bystander moved.
+- **The whole of it failed too,** at fae409b on 32 quiet cores, in three runs of three: `thousand_nodes` with one group of 500 channels. The CPU was saturated from the start, and most segments never reached a probe.
+  That preceded [the relay's backoff](relay-backoff.md), and it was not run again.

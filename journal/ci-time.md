@@ -36,3 +36,11 @@ On f7dabeb with warm caches, the whole run took 886 s: lint and builds 118, unit
 - A test that needs `VMESH_TEST_HOOKS` does not run on the release build. One of them was broken for an hour by the split of the cores, unseen.
 
 `tests/bugs/` still has eight harnesses and its 220 scripts outside the full run. They found a placement regression of this redesign, so they should go only after it.
+
+## A race that showed only on another machine
+
+A run of fae409b failed 3 of 770 process tests, with a ThreadSanitizer report inside libcrypto, after two local runs had passed. Each core has a handshake thread, and both share the datagram context.
+OpenSSL decodes the authority's extensions at their first use, and publishes them with an atomic flag in code that is not instrumented. So the report needs both cores' first handshakes at the same instant.
+
+A unit test with two threads and fresh credentials gave it in 10 runs of 10. Verifying the certificate with that context at its load, before it is shared, gave 0 of 200.
+A suppression of libcrypto would also have hidden two threads on one session, so none was added.

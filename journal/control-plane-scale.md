@@ -82,3 +82,13 @@ Two more changes came from that run, and are not measured by themselves. A contr
 - **Summaries** go from all to all twice a second, with every node in them.
 - **Every node holds every record,** once in each core. A complete save at 100,000 channels copies about 60 MB on the log core's thread, and after a restore of etcd every node uploads all of it.
 - **Tombstones are never dropped,** because a name's generation must not repeat, and an absent node may bring a deleted channel back. They no longer count towards the 200,000 channels, but a cluster can use only 2 million different names.
+
+## On a quiet machine
+
+`tools/control_benchmark.py` at 884ec9b on 32 cores, one run of three rounds each.
+
+| Case | Result | Goal |
+| --- | --- | --- |
+| 300 creations a second on the reference network, among 10,000 channels: p99 | 0.50 to 0.54 s | 1 s |
+| Among 40,000; 100,000 were not run | 0.51 to 0.54 s | 1 s |
+| Idle cores of 60 controllers and etcd, with 2,400 nodes of which 60 are real, and 3,000 channels | **3.5 to 3.8**; etcd has 0.47 | 3 |

@@ -73,3 +73,15 @@ The median segment delay was 134, 141 and 142 ms, and 129 in a second run of the
 **What stands in the way:** viewer threads wake once per request, 500 times a second per node. A cold channel's segment requests each still reach the core.
 
 **A mistake.** The batched hand-off dropped the line that timestamps a response. The overload manager read that as a queue of hours, and refused 93% of joins. Every unit test passed; the first run with viewers showed it.
+
+## The reference network, timed
+
+`reference_network` cut to its first 8 losses, on a quiet 32-core VM, alternating with release 0.4.0. All six runs of the second comparison pass, without a violation or a move outside a fault.
+
+| p99, ms | 0.4.0 | fae409b | 0.4.0, again | 06974555 |
+| --- | --- | --- | --- | --- |
+| Segment delay | 173, 177, 156 | 211, 182, 205 | 166, 155, 161 | 166, 160, 184 |
+| Failover delay | 832, 825, 778 | 829, 822, 935 | 784, 782, 836 | 808, 858, 807 |
+| Startup | | | 1,302 | 1,410 |
+
+Both medians are now 3% above 0.4.0's. One run's segment delay is 14% above that median. The whole run takes 11% less CPU time.
