@@ -70,16 +70,25 @@ std::vector<Process> select_targets(const FaultOptions& options) {
   return options.scope == "node" ? std::vector{holder} : get_cabinet(processes, holder.cabinet);
 }
 
+// Restarts only what had stopped before SIGCONT. An etcd member that was replaced while it was
+// paused exits right afterwards, and holds its port for a moment longer than its command line.
+void heal_targets(const FaultOptions& options, const std::vector<Process>& targets) {
+  if (options.directory.empty()) return cluster::heal_processes(targets);
+  const auto running = cluster::find_running(targets);
+  std::vector<Process> stopped = targets;
+  std::erase_if(stopped, [&](const Process& target) { return running.contains(target.id); });
+  cluster::heal_processes(targets);
+  cluster::restart_processes(options.directory, stopped);
+}
+
 void apply_action(const FaultOptions& options, const std::string& action,
                   const std::vector<Process>& targets) {
   if (action == "partition") cluster::partition_processes(targets);
   if (action == "pause") cluster::send_signal(targets, SIGSTOP);
   if (action == "kill" || action == "restart") cluster::stop_processes(targets, 0s);
   if (action == "power-loss") cluster::cut_power(targets);
-  if (action == "heal") cluster::heal_processes(targets);
-  if ((action == "heal" || action == "restart") && !options.directory.empty()) {
-    cluster::restart_processes(options.directory, targets);
-  }
+  if (action == "heal") heal_targets(options, targets);
+  if (action == "restart") cluster::restart_processes(options.directory, targets);
   Json ids = Json::array();
   for (const Process& target : targets) ids.push_back(target.id);
   if (options.prints_json) return print_json({{"action", action}, {"targets", ids}});
