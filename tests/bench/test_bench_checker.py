@@ -554,3 +554,27 @@ def test_playlist_may_expire_only_with_its_last_segment(history, time_s, violate
     history.find_records("run")[0]["channels"][0]["retention_s"] = 10
     history.add_failure("playlist", 410, time_s=time_s)
     assert ("P8" in history.create_report()["violation_counts"]) == violates
+
+
+@pytest.mark.parametrize(("offer_s", "expected_s"), [(13, 3), (None, INFINITE)])
+def test_ladder_start_counts_from_the_surge(history, offer_s, expected_s):
+    history.document["surges"] = [{"at_s": 10, "channel": "g/0", "viewer_group": "fan", "add": 9}]
+    channel = history.find_records("run")[0]["channels"][0]
+    channel |= {"transcoding": "on_demand", "reference": "g/0"}
+    history.find_records("offer", channel="a")[0]["renditions"] = ["source"]
+    if offer_s:
+        history.add_record("offer", offer_s, channel="a", renditions=RENDITIONS)
+    measured = history.create_report()["measured"]
+    assert measured["max_ladder_start_s"] == expected_s
+    assert measured["max_on_demand_ladders"] == (1 if offer_s else 0)
+
+
+def test_repair_ends_with_the_first_poll_of_complete_replicas_elsewhere():
+    history = HistoryBuilder(duration_s=140)
+    history.add_fault(10, None, kind="power_loss", node="n3")
+    assert history.create_report()["measured"]["max_repair_s"] == INFINITE
+    renditions = dict.fromkeys(RENDITIONS, {"primary": "n1", "standbys": ["n2", "n7"], "epoch": 1})
+    roles = {"ingest": "n1", "replicas": ["n1", "n2", "n7"], "renditions": renditions}
+    history.add_record("roles", 40, channel="a", incomplete_replicas=["n7"], **roles)
+    history.add_record("roles", 55, channel="a", incomplete_replicas=[], **roles)
+    assert history.create_report()["measured"]["max_repair_s"] == 45

@@ -120,3 +120,29 @@ def test_shards_together_run_each_viewer_once():
     ]
     assert sum(counts) == 900_000
     assert max(counts) <= 9002
+
+
+def test_viewers_of_a_channel_group_spread_over_its_channels_and_the_shards():
+    cold = CHANNELS | {"group": "cold", "count": 12, "start_s": 10, "ramp_s": 20}
+    viewers = [{"group": "few", "count": 24, "channel_group": "cold"}]
+    scenario = validate_scenario(create_document(channels=[CHANNELS, cold], viewers=viewers))
+    schedule = create_schedule(scenario)
+    starts_s = [channel.broadcasts[0].start_s for channel in schedule.channels[2:]]
+    assert 10 <= min(starts_s) < 20 < max(starts_s) <= 30
+    watched_names = []
+    for index in range(8):
+        (plan,) = create_plans(scenario, schedule, {}, Shard(index, 8))
+        assert [item["count"] for item in plan["audiences"]] == [1, 1, 1]
+        assert len(plan["channels"]) == 3
+        watched_names += [plan["channels"][i["channel_index"]]["name"] for i in plan["audiences"]]
+    assert sorted(watched_names) == sorted(2 * [channel.name for channel in schedule.channels[2:]])
+
+
+def test_plan_has_only_its_own_channels_and_their_faults():
+    target = {"role": "broadcaster", "channel": "sport/1"}
+    scenario = validate_scenario(create_document(**create_faults(kind="disconnect", target=target)))
+    schedule = create_schedule(scenario)
+    for channel, expected_indexes in zip(schedule.channels, ([], [0])):
+        (plan,) = create_plans(scenario, schedule, {channel.name: "key"}, Shard())
+        assert [item["name"] for item in plan["channels"]] == [channel.name]
+        assert [item["channel_index"] for item in plan["faults"]] == expected_indexes

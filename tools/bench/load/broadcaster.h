@@ -9,7 +9,7 @@
 namespace vmesh::bench {
 
 // Publishes one broadcast over the native ingest protocol, on schedule whatever the node does.
-// Resumes at a node in another cabinet after a failure. If the cluster closed the session during
+// Resumes at a node in another zone after a failure. If the cluster closed the session during
 // an outage, continues with a new session.
 class Broadcaster : private Connection::Listener {
  public:

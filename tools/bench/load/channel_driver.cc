@@ -27,7 +27,7 @@ ChannelDriver::ChannelDriver(const Context& context, Verifier& verifier, const C
   }
   const Seconds first_segment_time = channel.broadcasts.front().start_s + kSegmentDuration;
   offer_timer_.schedule_at(first_segment_time +
-                           context.loop.draw_uniform(0, context.plan.join_interval_s));
+                           context.loop.draw_uniform(0, channel.join_interval_s));
   sample_timer_.schedule_at(first_segment_time +
                             context.loop.draw_uniform(0, context.plan.sample_interval_s));
 }
@@ -51,7 +51,7 @@ void ChannelDriver::request_offer() {
 }
 
 void ChannelDriver::handle_offer(const HttpResponse& response) {
-  offer_timer_.schedule_at(response.start_time + context_.plan.join_interval_s);
+  offer_timer_.schedule_at(response.start_time + channel_.join_interval_s);
   if (response.status != 200) {
     const Stream& stream = context_.history.get_stream(channel_.name, "");
     return context_.history.record_failure("probe", "join", stream, -1, response);

@@ -12,7 +12,7 @@ struct Context {
   EventLoop& loop;
   History& history;
 
-  // Returns a random node that health checks have not withdrawn, outside the cabinet of the node at
+  // Returns a random node that health checks have not withdrawn, outside the zone of the node at
   // `avoided_host` if there is one.
   [[nodiscard]] const NodePlan& select_random_node(std::string_view avoided_host = {}) const {
     const auto avoided = avoided_host.empty()
@@ -23,7 +23,7 @@ struct Context {
       const NodePlan& node = select_any_node();
       if (draw_count == kMaxDrawCount) return node;
       if (loop.get_host_health().is_withdrawn(node.host, loop.get_time())) continue;
-      if (avoided == plan.nodes.end() || node.cabinet != avoided->cabinet) return node;
+      if (avoided == plan.nodes.end() || node.zone != avoided->zone) return node;
     }
   }
 

@@ -6,7 +6,7 @@ namespace vmesh::bench {
 
 // Fetches the parts of the rendition that a Probe follows, and records the hashes of their frames,
 // which the checker compares with those of the verified segment. When a part is 300 ms overdue or a
-// fetch stalls that long, it moves to a node in another cabinet.
+// fetch stalls that long, it moves to a node in another zone.
 class PartProbe {
  public:
   PartProbe(const Context& context, const ChannelPlan& channel, const Probe& probe);

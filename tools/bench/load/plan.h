@@ -15,12 +15,12 @@ namespace vmesh::bench {
 inline constexpr Seconds kSegmentDuration = 2;
 
 struct NodePlan {
-  std::string id, cabinet, host;
+  std::string id, zone, host;  // The default zone is the cabinet.
   int http_port = 0;
   int https_port = 0;
   int ingest_port = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodePlan, id, cabinet, host, http_port, https_port, ingest_port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodePlan, id, zone, host, http_port, https_port, ingest_port)
 
 struct BroadcastPlan {
   std::uint64_t session_id = 0;
@@ -43,6 +43,7 @@ struct ChannelPlan {
   bool is_probed = true;
   bool low_latency = false;
   Seconds retention_s = 0;
+  Seconds join_interval_s = 0;               // Between the joins of its probes.
   std::vector<std::string> rendition_names;  // Source first.
   std::vector<std::uint64_t> bitrates_bps;
   std::vector<BroadcastPlan> broadcasts;
@@ -51,7 +52,8 @@ struct ChannelPlan {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChannelPlan, name, stream_key, source_address, fps,
                                    keyframe_ratio, replaces_frames, restarts_after_refusal,
                                    is_on_demand, is_watched, is_probed, low_latency, retention_s,
-                                   rendition_names, bitrates_bps, broadcasts, on_air)
+                                   join_interval_s, rendition_names, bitrates_bps, broadcasts,
+                                   on_air)
 
 // Returns the send time of the frame that ends `end_offset` after the start of segment 0. Only a
 // channel's first broadcast follows from the plan.
@@ -111,8 +113,8 @@ struct Plan {
   Seconds end_s = 0;
   Seconds overload_start_s = 0;  // If positive, the histograms are also written up to then.
   double zipf_exponent = 0;
-  Seconds join_interval_s = 0;    // Between the joins of a channel's probes.
-  Seconds sample_interval_s = 0;  // Between their requests for a retained segment.
+  Seconds sample_interval_s =
+      0;  // Between the requests of a channel's probes for a retained segment.
   std::string history_path;
   std::string traffic_path;
   std::string source_address;  // Of viewers and probes. Empty lets the kernel choose.
@@ -127,9 +129,9 @@ struct Plan {
   std::vector<ClientFaultPlan> faults;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, seed, start_monotonic_s, duration_s, end_s,
-                                   overload_start_s, zipf_exponent, join_interval_s,
-                                   sample_interval_s, history_path, traffic_path, source_address,
-                                   nodes, local_nodes, local_join_fraction, probe_nodes, channels,
-                                   viewer_groups, audiences, faults)
+                                   overload_start_s, zipf_exponent, sample_interval_s, history_path,
+                                   traffic_path, source_address, nodes, local_nodes,
+                                   local_join_fraction, probe_nodes, channels, viewer_groups,
+                                   audiences, faults)
 
 }  // namespace vmesh::bench

@@ -11,7 +11,7 @@
 namespace vmesh::bench {
 
 // Fetches every segment of one rendition in order, with blocking reloads. When a segment is
-// 300 ms overdue or a fetch stalls that long, also asks a node in another cabinet, and stays with
+// 300 ms overdue or a fetch stalls that long, also asks a node in another zone, and stays with
 // the node that delivers first.
 //
 // Every segment must be verified, so while a full uplink withdraws the playlist, the probe requests

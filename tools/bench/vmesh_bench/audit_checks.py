@@ -259,18 +259,25 @@ def list_role_holders(roles: Json) -> set[str]:
     return {*roles["replicas"], *standbys}
 
 
+def is_permanent_loss(timeline: Timeline, fault: Fault) -> bool:
+    """True if `fault` lasts for REPAIR_LIMIT_S within the run, and leaves three cabinets."""
+    history, time_s = timeline.history, fault.onset_s + REPAIR_LIMIT_S
+    lost = {node for item in timeline.faults if item.end_s > time_s for node in item.targets}
+    return (
+        fault.record["kind"] in ("crash", "power_loss", "pause")
+        and fault.record["liveness"] == "bounded"
+        and time_s <= min(fault.end_s, history.end_s)
+        and len(set(map(history.get_cabinet, history.processes.keys() - lost))) >= 3
+    )
+
+
 def check_repair(timeline: Timeline) -> Violations:
     """P19: 120 s after a loss, no replica, standby or etcd member is on a lost process."""
     history = timeline.history
     for fault in timeline.faults:
+        if not is_permanent_loss(timeline, fault):
+            continue
         time_s = fault.onset_s + REPAIR_LIMIT_S
-        is_loss = fault.record["kind"] in ("crash", "power_loss", "pause")
-        if not is_loss or fault.record["liveness"] != "bounded":
-            continue
-        lost = {node for item in timeline.faults if item.end_s > time_s for node in item.targets}
-        cabinets = set(map(history.get_cabinet, history.processes.keys() - lost))
-        if time_s > min(fault.end_s, history.end_s) or len(cabinets) < 3:
-            continue
         for channel in history.channels:
             roles = timeline.get_roles(channel, time_s)
             if roles and (stale := list_role_holders(roles) & fault.targets):

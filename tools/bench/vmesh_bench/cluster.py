@@ -42,6 +42,7 @@ class Cluster:
             self.nodes = [{key: node[key] for key in keys} for node in self.list_processes("node")]
             for node in self.nodes:
                 node["https_port"] = self.processes[node["id"]].get("https_port", 0)
+                node["zone"] = self.processes[node["id"]].get("zone") or node["cabinet"]
         except (KeyError, TypeError) as error:
             raise BenchError(f"{manifest_path}: expected a cluster.json with {error}") from error
         if not self.nodes or not self.list_processes("controller"):

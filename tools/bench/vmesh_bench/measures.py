@@ -4,9 +4,16 @@ import math
 from collections import Counter
 from collections.abc import Iterable
 
-from .audit_checks import count_takeovers, get_peer_count, list_bystander_moves, list_moves_during
+from .audit_checks import (
+    count_takeovers,
+    get_peer_count,
+    is_permanent_loss,
+    list_bystander_moves,
+    list_moves_during,
+    list_role_holders,
+)
 from .common import RETENTION_S, Json
-from .history import History
+from .history import History, get_base_name
 from .subject import summarize_subject
 from .timeline import ExpectedSegment, Fault, RenditionKey, Timeline
 
@@ -171,6 +178,49 @@ def measure_retained_subscriptions(history: History) -> float | None:
     return compute_percentage(count, peak_count)
 
 
+def list_repair_durations(timeline: Timeline) -> list[float]:
+    """Return the time from each permanent loss until a poll shows an affected channel repaired."""
+    return [
+        next(
+            (
+                roles["time_s"] - fault.onset_s
+                for roles in timeline.roles[channel]
+                if roles["time_s"] > fault.onset_s
+                and list_role_holders(roles).isdisjoint(fault.targets)
+                and not roles.get("incomplete_replicas")
+            ),
+            math.inf,
+        )
+        for fault in timeline.measured_faults
+        if is_permanent_loss(timeline, fault)
+        for channel in fault.affected_channels
+    ]
+
+
+def list_ladder_start_durations(history: History) -> list[float]:
+    """Return the time from each surge on an on-demand channel until a join lists its ladder."""
+    channels = {item.get("reference"): item for item in history.channels.values()}
+    offers = history.group_records("offer", "channel")
+    durations_s = []
+    for surge in history.scenario["surges"]:
+        channel = channels.get(surge["channel"] or "")
+        if channel and history.is_on_demand(channel["name"]):
+            times_s = (
+                item["time_s"]
+                for item in offers[channel["name"]]
+                if set(map(get_base_name, item["renditions"])) == set(channel["renditions"])
+            )
+            durations_s.append(max(0, next(times_s, math.inf) - surge["at_s"]))
+    return durations_s
+
+
+def count_on_demand_ladders(timeline: Timeline) -> int | None:
+    """Return the number of on-demand channels of which a join listed more than the source."""
+    names = set(filter(timeline.history.is_on_demand, timeline.history.channels))
+    encoded = {channel for channel, name in timeline.offered_renditions if name != "source"}
+    return len(names & encoded) if names else None
+
+
 def measure_run(timeline: Timeline, faults: list[Json]) -> tuple[Measures, Json]:
     """Return every measure but max_violations, and the distributions behind them.
 
@@ -195,6 +245,7 @@ def measure_run(timeline: Timeline, faults: list[Json]) -> tuple[Measures, Json]
         return max((fault[key] or 0 for fault in measured), default=0)
 
     groups, subject = history.scenario["viewers"], summarize_subject(history)
+    repair_durations_s = list_repair_durations(timeline)
     measures: Measures = {
         "max_recovery_s": get_worst("recovery_s"),
         "steady_delay_p99_ms": steady["p99_ms"],
@@ -206,6 +257,9 @@ def measure_run(timeline: Timeline, faults: list[Json]) -> tuple[Measures, Json]
         "max_failover_cabinet_pct": get_worst("failover_cabinet_pct"),
         "max_retained_subscription_pct": measure_retained_subscriptions(history),
         "max_rss_growth_pct": measure_memory_growth(history),
+        "max_repair_s": max(repair_durations_s, default=None),
+        "max_ladder_start_s": max(list_ladder_start_durations(history), default=None),
+        "max_on_demand_ladders": count_on_demand_ladders(timeline),
         "max_subject_cores": subject.get("cores"),
         "min_subject_viewer_mbps": subject.get("viewer_mbps"),
         "min_subject_peer_mbps": subject.get("relayed_mbps"),
@@ -215,6 +269,7 @@ def measure_run(timeline: Timeline, faults: list[Json]) -> tuple[Measures, Json]
         "steady_delay": steady,
         "failover_delay": failover,
         "failover_delay_without_relays": without_relays,
+        "repair": summarize_ms(repair_durations_s),
         "moves_without_fault": sum(
             move.time_s not in timeline.disturbances
             for move in list_moves_during(timeline, -math.inf, timeline.overload_start_s)

@@ -34,6 +34,8 @@ MAX_CHANNELS_PER_PROCESS = 25
 MAX_CHANNEL_BPS_PER_PROCESS = 200e6
 # The steady population joins at no more than this rate.
 INITIAL_JOINS_PER_S = 30_000
+# Between the probe's joins of an on-demand channel with a surge: the error of max_ladder_start_s.
+RAID_JOIN_INTERVAL_S = 0.25
 
 
 @dataclass(frozen=True)
@@ -67,7 +69,10 @@ def create_channel_plan(scenario: Json, channel: Channel, watched_count: int) ->
             on_air[-1][1] = item.end_s
         else:
             on_air.append([item.start_s, item.end_s])
-    fps = channel.group["fps"]
+    fps, is_on_demand = channel.group["fps"], channel.group["transcoding"] == "on_demand"
+    join_interval_s = scenario["probes"]["join_interval_s"]
+    if is_on_demand and any(item["channel"] == channel.reference for item in scenario["surges"]):
+        join_interval_s = RAID_JOIN_INTERVAL_S
     broadcasts = [
         {
             "session_id": generator.getrandbits(52),
@@ -85,7 +90,8 @@ def create_channel_plan(scenario: Json, channel: Channel, watched_count: int) ->
         "keyframe_ratio": channel.group["keyframe_ratio"],
         "replaces_frames": channel.group["on_reconnect"] == "replace",
         "restarts_after_refusal": channel.group["on_refusal"] == "restart",
-        "is_on_demand": channel.group["transcoding"] == "on_demand",
+        "is_on_demand": is_on_demand,
+        "join_interval_s": join_interval_s,
         "is_watched": channel.index < watched_count,
         "low_latency": channel.group["low_latency"],
         "retention_s": channel.group["retention_s"] or RETENTION_S,
@@ -122,7 +128,14 @@ def create_audiences(scenario: Json, schedule: Schedule) -> list[Json]:
     for index, group in enumerate(scenario["viewers"]):
         ramp_s = default_ramp_s if group["ramp_s"] is None else group["ramp_s"]
         join_s = [group["start_s"], group["start_s"] + ramp_s]
-        rows.append((index, -1, group["count"], join_s, final_leave_s))
+        channel_indexes = [
+            channel.index
+            for channel in schedule.channels
+            if channel.group["group"] == group["channel_group"]
+        ] or [-1]
+        for offset, channel_index in enumerate(channel_indexes):
+            count = len(range(offset, group["count"], len(channel_indexes)))
+            rows.append((index, channel_index, count, join_s, final_leave_s))
     for surge in scenario["surges"]:
         peak_s = surge["at_s"] + surge["ramp_s"]
         channel_index = references.index(surge["channel"]) if surge["channel"] else -1
@@ -182,6 +195,40 @@ def count_viewer_processes(scenario: Json, audiences: list[Json], shard: Shard) 
     return math.ceil(load / shard.count)
 
 
+def split_audiences(audiences: list[Json], offset: int, stride: int) -> list[Json]:
+    """Return every `stride`th viewer from `offset` on, counted over all `audiences`."""
+    parts = []
+    for item in audiences:
+        parts.append(item | {"count": len(range(offset, item["count"], stride))})
+        offset = (offset - item["count"]) % stride
+    return parts
+
+
+def remove_unused_channels(plan: Json) -> Json:
+    """Keep the channels that the process publishes, or that its viewers may watch."""
+    audiences = [item for item in plan["audiences"] if item["count"]]
+    watched = {item["channel_index"] for item in audiences}
+    kept = [
+        index
+        for index, channel in enumerate(plan["channels"])
+        if channel["stream_key"] or index in watched or (channel["is_watched"] and -1 in watched)
+    ]
+    new_indexes = {-1: -1} | {index: new_index for new_index, index in enumerate(kept)}
+
+    def renumber_items(items: list[Json]) -> list[Json]:
+        return [
+            item | {"channel_index": new_indexes[item["channel_index"]]}
+            for item in items
+            if item["channel_index"] in new_indexes
+        ]
+
+    return plan | {
+        "channels": [plan["channels"][index] for index in kept],
+        "audiences": renumber_items(audiences),
+        "faults": renumber_items(plan["faults"]),
+    }
+
+
 def create_plans(
     scenario: Json,
     schedule: Schedule,
@@ -207,7 +254,6 @@ def create_plans(
             "end_s": scenario["duration_s"] + scenario["drain_s"],
             "overload_start_s": scenario["overload"]["start_s"] if scenario["overload"] else 0,
             "zipf_exponent": scenario["popularity"]["zipf_exponent"],
-            "join_interval_s": scenario["probes"]["join_interval_s"],
             "sample_interval_s": scenario["probes"]["sample_interval_s"],
             "source_address": format_address(network, len(plans)) if is_local else "",
             "local_nodes": [],
@@ -218,7 +264,7 @@ def create_plans(
             "audiences": [],
             "faults": [item for fault in schedule.faults for item in create_client_faults(fault)],
         }
-        plans.append(defaults | fields)
+        plans.append(remove_unused_channels(defaults | fields))
 
     owned = [index for index, channel in enumerate(channels) if channel["name"] in stream_keys]
     owned_bps = sum(sum(channels[index]["bitrates_bps"]) for index in owned)
@@ -236,6 +282,7 @@ def create_plans(
     process_count = count_viewer_processes(scenario, audiences, shard) if has_viewers else 0
     for process_index in range(process_count):
         offset, stride = process_index * shard.count + shard.index, process_count * shard.count
-        parts = [item | {"count": len(range(offset, item["count"], stride))} for item in audiences]
-        add_plan(VIEWER_NETWORK, {"audiences": parts})
+        parts = split_audiences(audiences, offset, stride)
+        if any(item["count"] for item in parts):
+            add_plan(VIEWER_NETWORK, {"audiences": parts})
     return plans

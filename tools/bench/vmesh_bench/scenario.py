@@ -37,6 +37,9 @@ PASS_KEYS = (
     "max_failover_cabinet_pct",
     "max_retained_subscription_pct",
     "max_rss_growth_pct",
+    "max_repair_s",
+    "max_ladder_start_s",
+    "max_on_demand_ladders",
     "max_subject_cores",
     "min_subject_viewer_mbps",
     "min_subject_peer_mbps",
@@ -119,6 +122,7 @@ CHANNEL = {
     "aligned": FLAG,
     "low_latency": FLAG,
     "start_s": allow_missing(NUMBER, 0),
+    "ramp_s": allow_missing(NUMBER, SEGMENT_S),
     "end_s": allow_missing(POSITIVE),
     "priority": allow_missing(expect_choice(*PRIORITIES), "normal"),
     "transcoding": allow_missing(expect_choice("always", "on_demand"), "always"),
@@ -136,6 +140,7 @@ POPULARITY = {
 VIEWER = {
     "group": NAME,
     "count": allow_missing(expect_integer(), 0),
+    "channel_group": allow_missing(NAME),
     "reload": allow_missing(expect_choice("poll", "blocking"), "poll"),
     "rendition_weights": allow_missing(expect_list(NUMBER, 1), [1, 1, 1, 1]),
     "start_s": allow_missing(NUMBER, 0),
@@ -196,6 +201,7 @@ TARGET = {
     "count": allow_missing(expect_integer(1)),
     "ref": allow_missing(NAME),
     "avoids_earlier_targets": FLAG,
+    "avoids_etcd": FLAG,
 }
 REPEAT = {"times": expect_integer(1, 100_000), "every_s": allow_missing(NUMBER, 0)}
 FAULT = {
@@ -363,6 +369,8 @@ def validate_channel_group(scenario: Json, group: Json, key: str) -> None:
 
 def validate_viewer_group(scenario: Json, group: Json, key: str) -> None:
     validate_time(scenario, group["start_s"], f"{key}.start_s", scenario["duration_s"])
+    names = [item["group"] for item in scenario["channels"] if item["count"]]
+    allow_missing(expect_choice(*names))(group["channel_group"], f"{key}.channel_group")
     if not any(group["rendition_weights"]):
         weights = group["rendition_weights"]
         raise create_error(f"{key}.rendition_weights", weights, "a positive weight")

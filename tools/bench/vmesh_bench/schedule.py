@@ -87,7 +87,7 @@ def draw_broadcasts(scenario: Json, channel: Channel, has_churn: bool) -> list[B
     duration_s = draw_end_time(scenario, channel)
     start_s = group["start_s"]
     if not group["aligned"]:
-        start_s += generator.uniform(0, min(SEGMENT_S, (duration_s - start_s) / 2))
+        start_s += generator.uniform(0, min(group["ramp_s"], (duration_s - start_s) / 2))
     broadcasts: list[Broadcast] = []
     while not broadcasts or start_s < duration_s - 1:
         end_s = math.inf

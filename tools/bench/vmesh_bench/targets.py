@@ -71,6 +71,9 @@ class TargetResolver:
             holders = self._list_holders(target, channel, generator, live_ids)
         if target.get("avoids_earlier_targets"):
             holders = [item for item in holders if item not in excluded] or holders
+        if target.get("avoids_etcd"):
+            etcd_units = {get_unit(item["id"]) for item in self._cluster.list_processes("etcd")}
+            holders = [item for item in holders if get_unit(item) not in etcd_units] or holders
         if not holders:
             raise BenchError(f"no process has role={target['role']} (channel={target['channel']})")
 

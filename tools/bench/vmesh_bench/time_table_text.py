@@ -51,6 +51,7 @@ def list_phases(report: Json, scenario: Json) -> Iterator[tuple[str, Json | None
     yield "The same without those that lost only a relay", without_relays, failover_limit_ms
     for roles, summary in report["failovers"]["by_lost_roles"].items():
         yield f"Lost {roles}", summary, None
+    yield "A channel is repaired, by its polls", report["repair"], None
     yield "A viewer's startup", table["startup"], None
     for name in REQUEST_NAMES:
         yield f"A viewer's {name} request", report["response_times"].get(name), None

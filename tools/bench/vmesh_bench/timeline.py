@@ -111,6 +111,12 @@ class Timeline:
         self.syncs_by_node = history.group_records("segment_synced", "node")
         self._frame_leases = history.group_records("frame_lease_acquired", "channel")
         self._node_ids = {key for key, item in history.processes.items() if item["role"] == "node"}
+        # The renditions that a join has listed. An on-demand channel has encoded no others.
+        self.offered_renditions: set[RenditionKey] = {
+            (item["channel"], get_base_name(name))
+            for item in history["offer"]
+            for name in item["renditions"]
+        }
         self._encoder_loads = self._list_encoder_loads()
         # The measures of `pass` end here, and those of `overload.pass` start.
         self.overload_start_s = get_overload_start(history.scenario)
@@ -171,7 +177,8 @@ class Timeline:
         for channel in self.history.channels.values():
             start_s, end_s = channel.get("start_s"), channel.get("end_s")
             interval = (start_s or 0, end_s) if end_s else (-math.inf, math.inf)
-            loads[interval] += sum(channel["encode_cores"])
+            if not self._was_idle((channel["name"], channel["renditions"][-1])):
+                loads[interval] += sum(channel["encode_cores"])
         return loads
 
     def find_resume_time(self, channel: str, time_s: float) -> float:
@@ -239,6 +246,9 @@ class Timeline:
     def _runs_on_demand(self, rendition: RenditionKey) -> bool:
         return rendition[1] != "source" and self.history.is_on_demand(rendition[0])
 
+    def _was_idle(self, rendition: RenditionKey) -> bool:
+        return self._runs_on_demand(rendition) and rendition not in self.offered_renditions
+
     def _find_absences(self) -> dict[RenditionKey, IntervalSet]:
         intervals: dict[RenditionKey, list[Interval]] = {
             item: [(-math.inf, math.inf)] if self._runs_on_demand(item) else []
@@ -290,6 +300,8 @@ class Timeline:
         for session in sorted(self.history["session"], key=itemgetter("start_s")):
             channel = self.history.channels[session["channel"]]
             for name in channel["renditions"]:
+                if self._was_idle((channel["name"], name)):
+                    continue
                 items = segments[channel["name"], name]
                 for item in split_session(session, channel["fps"]):
                     key = name, session["session_id"], item.first_frame_index
