@@ -48,6 +48,12 @@ void add_core_metrics(Metrics& metrics, const LogCore& core) {
         cause == kTakeoverCauses.back() ? "other" : get_cause_name(cause),
         [&count = statistics.takeover_counts.at(index++)] { return count; });
   }
+  index = 0;
+  for (const char* result : kSignalResultNames) {
+    metrics.add_labeled_counter(
+        "vmesh_input_signals_total", "SCTE-35 sections and ID3 tags of publishers on air.",
+        "result", result, [&count = statistics.signal_counts.at(index++)] { return count; });
+  }
   for (const char* name : {"invariant_violated", "segment_corrupt", "wal_corrupt"}) {
     metrics.declare_event(name);
   }

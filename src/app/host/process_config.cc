@@ -21,7 +21,8 @@ ProcessConfig read_process_config(TomlTable& table) {
   config.self.set_cabinet(table.get_name("cabinet"));
   config.self.set_software_version(VMESH_VERSION);
   config.self.set_min_protocol_level(kMinProtocolLevel);
-  config.self.set_max_protocol_level(kMaxProtocolLevel);
+  config.self.set_max_protocol_level(table.get_integer("max_protocol_level", kMaxProtocolLevel,
+                                                       kMinProtocolLevel, kMaxProtocolLevel));
   config.bind_host = read_ip_address(table, "host", "127.0.0.1");
   config.self.set_host(read_ip_address(table, "advertise_host", config.bind_host));
   if (boost::asio::ip::make_address(config.self.host()).is_unspecified()) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "core/ids.h"
 #include "proto/directory.pb.h"
@@ -30,6 +31,7 @@ struct InputFrame {
   Sequence sequence = 0;  // The segment that the frame belongs to.
   std::string payload;
   std::uint64_t discontinuity_sequence = 0;
+  std::vector<pb::TimedMetadata> metadata{};  // H.264 only.
 };
 
 // Encodes `frame` if it is set, then completes the segment if `ends_segment`. The first frame after

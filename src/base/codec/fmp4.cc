@@ -173,6 +173,15 @@ std::string create_fragment_header(std::uint64_t index, const pb::SampleTable& v
          encode_u32({kBoxHeaderSize + video_size + get_total_size(audio)}) + "mdat";
 }
 
+// As in "Carriage of ID3 Timed Metadata in CMAF": an empty value, and an unknown duration.
+std::string create_event_message(const pb::TimedMetadata& metadata) {
+  constexpr std::uint32_t kUnknownDuration = 0xffffffff;
+  return create_box("emsg",
+                    encode_u32({kVersionOne, kTicksPerSecond}) + encode_u64({metadata.time()}) +
+                        encode_u32({kUnknownDuration, metadata.number()}) +
+                        "https://aomedia.org/emsg/ID3" + encode_u8({0, 0}) + metadata.id3_tag());
+}
+
 std::uint32_t clamp_duration(std::int64_t duration) {
   return std::clamp<std::int64_t>(duration, 1, std::numeric_limits<std::int32_t>::max());
 }

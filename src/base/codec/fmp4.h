@@ -18,6 +18,9 @@ namespace vmesh::codec {
 [[nodiscard]] std::string create_fragment_header(std::uint64_t index, const pb::SampleTable& video,
                                                  const pb::SampleTable& audio);
 
+// Returns an emsg box, which precedes the moof box of a fragment.
+[[nodiscard]] std::string create_event_message(const pb::TimedMetadata& metadata);
+
 // Returns the nearest duration that a sample can have.
 [[nodiscard]] std::uint32_t clamp_duration(std::int64_t duration);
 // Sets the previous sample's duration from `time`, which is raised to exceed that sample's.

@@ -158,6 +158,7 @@ class H264Encoder final : public Encoder {
       state_.set_is_transposed(
           is_transposed(parameters_.rendition, get_input_size(job.media.config())));
     }
+    for (const pb::TimedMetadata& metadata : job.frame->metadata) *state_.add_metadata() = metadata;
     if (frame.has_video()) state_.set_frame_duration(frame.duration());
     // The pictures that a pause deferred have no segment if the video never continues.
     if (job.frame->frame_index == 0 || !job.media.config().has_video()) {
@@ -325,6 +326,15 @@ class H264Encoder final : public Encoder {
     }
   }
 
+  // Returns the boxes before the samples, and removes their metadata from the state.
+  std::string take_fragment_prefix(std::uint64_t index) {
+    std::string prefix;
+    for (const pb::TimedMetadata& metadata : state_.metadata())
+      prefix += create_event_message(metadata);
+    state_.clear_metadata();
+    return prefix + create_fragment_header(index, state_.video(), state_.audio());
+  }
+
   // A fragment is a part, or else a whole segment.
   void finish_fragment(const EncoderJob& job, EncoderOutput& output) {
     pb::SegmentMedia& media = output.segment_media.emplace();
@@ -356,7 +366,7 @@ class H264Encoder final : public Encoder {
     if (job.part_index) {
       finish_part(job, *job.part_index, output);
     } else {
-      output.segment_prefix = create_fragment_header(job.sequence, video, state_.audio());
+      output.segment_prefix = take_fragment_prefix(job.sequence);
     }
     state_.clear_video();
     state_.clear_audio();
@@ -388,8 +398,7 @@ class H264Encoder final : public Encoder {
       fit_decoding_times(video, start_time, job.media.end_time());
     }
     if (!video.sizes().empty() || !state_.audio().sizes().empty()) {
-      output.part_prefix =
-          create_fragment_header(job.sequence * kMaxPartCount + index, video, state_.audio());
+      output.part_prefix = take_fragment_prefix(job.sequence * kMaxPartCount + index);
     }
     if (job.ends_segment) return state_.clear_part_boundary();
     pb::PartBoundary& boundary = *state_.mutable_part_boundary();

@@ -174,6 +174,7 @@ void BufferedSession::advance_writer(log::Writer& writer) {
   if (has_input_ended()) writer.flush_batch();  // Another node may be about to claim the log.
   const pb::FrameState* committed = find_committed_state();
   if (committed == nullptr) return;
+  answer_cue_requests(*committed);
   contact_time_ = get_context().get_time() - writer.get_stall_duration();
   if (get_phase() == Phase::kStarting) send_ready(0);
   if (stop_ended_broadcast(*committed)) refuse(create_ended_error());

@@ -22,6 +22,7 @@ void FrameLogOwner::handle_message(const NodeId& source, const pb::Message& mess
   if (candidate_ && message.log().has_lease_reply()) {
     if (const std::optional<log::Grant> grant = candidate_->handle_reply(source, message)) {
       candidate_.reset();
+      handle_grant(*grant);
       writer_.emplace(context_, LogId{channel_id_, kFrameLog}, *grant, create_first_record(*grant));
       writer_->set_listener([this] { run_update(); });
       move_policy_.emplace(context_, channel_id_, grant->move_penalty);

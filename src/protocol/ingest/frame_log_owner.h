@@ -60,6 +60,8 @@ class FrameLogOwner {
  private:
   // Runs after each message and timeout, and at least once in two heartbeat intervals.
   virtual void update_state() = 0;
+  // Runs before each new writer is created.
+  virtual void handle_grant(const log::Grant& /*grant*/) {}
   // Returns the epoch-start record, whose state may differ from that of grant.tail.
   [[nodiscard]] virtual pb::Record create_first_record(const log::Grant& grant) = 0;
 

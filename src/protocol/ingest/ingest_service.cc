@@ -167,6 +167,13 @@ void IngestService::handle_channel_change(ChannelId channel_id) {
 }
 
 void IngestService::handle_message(const NodeId& source, const pb::Message& message) {
+  if (message.log().has_cue_request()) {
+    for (auto& [connection_id, session] : sessions_) {
+      if (session->get_channel_id() == message.channel_id())
+        session->handle_cue_request(source, message.log().cue_request());
+    }
+    return;
+  }
   visit_owners([&](FrameLogOwner& owner) {
     if (owner.get_channel_id() == message.channel_id()) owner.handle_message(source, message);
   });

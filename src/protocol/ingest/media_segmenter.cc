@@ -125,8 +125,10 @@ bool divides_segment(std::int64_t gop_duration) {
 // Applies one frame to a FrameState.
 class FrameStep {
  public:
-  FrameStep(const pb::FrameState& state, std::string_view payload)
-      : state_(state),
+  FrameStep(const pb::FrameState& state, std::string_view payload,
+            const SpliceCallback& must_splice)
+      : must_splice_(must_splice),
+        state_(state),
         media_(*state_.mutable_media()),
         byte_count_(payload.size()),
         frame_(parse_media_frame(payload)) {}
@@ -163,6 +165,7 @@ class FrameStep {
         *media_.mutable_config() = config;
       }
     }
+    apply_splice(time_, can_splice());
     if (config.has_video()) add_to_gop();
     add_to_segment();
     advance_position(*state_.mutable_stream_position(), frame_);
@@ -198,8 +201,29 @@ class FrameStep {
     duration_ = std::min(duration, kSegmentDuration);
   }
 
+  // While the video pauses, no keyframe is awaited.
+  [[nodiscard]] bool can_splice() const {
+    if (frame_.has_hold_time()) return state_.segment_frame_count() == 0;
+    return !frame_.has_video() || frame_.video().keyframe() ||
+           (frame_.video().recovery_point() && !is_reordered());
+  }
+
+  // An encoder may add a keyframe for the splice and keep its regular ones. The segment after the
+  // splice then ends at the next of those, so that the source rendition stays aligned.
+  void apply_splice(std::int64_t time, bool can_splice) {
+    if (time + kAlignmentTolerance >= media_.realignment_time()) media_.clear_realignment_time();
+    const FrameTiming timing{time, frame_.video().composition_offset(), duration_,
+                             media_.unix_time_offset_ms(), can_splice};
+    if (!must_splice_ || !must_splice_(frame_, timing) || state_.segment_frame_count() == 0) return;
+    set_end_time(time);
+    end_segment_before();
+    if (media_.segment_starts_with_keyframe() && media_.realignment_time() == 0)
+      media_.set_realignment_time(media_.segment_start_time() + kSegmentDuration);
+  }
+
   // A segment for this audio alone would have to repeat the last picture.
   FrameStates add_trailing_audio() {
+    apply_splice(media_.frame_time(), /*can_splice=*/false);
     media_.set_gop_frame_count(media_.gop_frame_count() + 1);
     count_frame();
     if (is_segment_full()) log::end_segment(state_);
@@ -310,6 +334,7 @@ class FrameStep {
     if (elapsed + kAlignmentTolerance + std::min(tolerance, 2 * kMaxJitter) >= kSegmentDuration &&
         !is_reordered())
       return true;
+    if (std::abs(time_ - media_.realignment_time()) <= kAlignmentTolerance) return true;
     const std::int64_t gop_duration = time_ - media_.keyframe_time();
     if (gop_duration > kSegmentDuration + kAlignmentTolerance) return false;
     // One short segment restores the alignment of a regular source.
@@ -438,6 +463,7 @@ class FrameStep {
             elapsed + reorder_duration > kMaxSegmentDuration);
   }
 
+  const SpliceCallback& must_splice_;
   pb::FrameState state_;
   pb::MediaState& media_;  // Part of state_.
   std::size_t byte_count_;
@@ -474,9 +500,9 @@ pb::MediaFrame parse_media_frame(std::string_view payload) {
 }
 
 FrameStates add_media_frame(const pb::FrameState& state, std::string_view payload,
-                            std::int64_t unix_time_ms) {
+                            std::int64_t unix_time_ms, const SpliceCallback& must_splice) {
   try {
-    return FrameStep(state, payload).apply(unix_time_ms);
+    return FrameStep(state, payload, must_splice).apply(unix_time_ms);
   } catch (const Error& error) {
     throw Error(error.get_code(), "frame_index={}: {}", state.next_frame_index(),
                 error.get_message());

@@ -191,6 +191,7 @@ void NativeSession::advance_acquisition(const log::Candidate& candidate) {
 void NativeSession::advance_stream(const pb::FrameState& committed) {
   if (get_phase() == Phase::kStarting) return begin_stream(committed);
   acknowledge_frames(committed.next_frame_index());
+  answer_cue_requests(committed);
   if (!committed.open()) {
     if (get_phase() == Phase::kStopped) return refuse_closed(committed.next_frame_index());
     get_client().send_message(kEnd);

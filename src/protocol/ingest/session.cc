@@ -97,6 +97,14 @@ void Session::handle_disconnect() {
   request_update();
 }
 
+void Session::handle_grant(const log::Grant& grant) {
+  cues_.emplace(get_context(), get_channel_id(), grant.tail.cue_ids());
+}
+
+void Session::handle_cue_request(const NodeId& source, const pb::CueRequest& request) {
+  if (find_writer() != nullptr) cues_.value().queue_request(source, request);
+}
+
 void Session::check_stream_key(const pb::ChannelConfig& config) {
   if (const auto refusal = find_refusal(hello_, Resolution::kFound, &config)) {
     revocation_cause_ = has_credentials(hello_, config) ? pb::SessionEnd::CAUSE_SUSPENDED
@@ -111,17 +119,23 @@ void Session::append_frame(std::string payload, std::int64_t unix_time_ms) {
   pb::FrameState& state = *record.mutable_state()->mutable_frames() = writer.get_state().frames();
   log::begin_broadcast(state);
   state.clear_resume_count();
+  CueStep cue_step = cues_.value().create_step(state);
+  bool begins_segment = state.segment_frame_count() == 0;
   if (hello_.codec == pb::CODEC_SYNTHETIC) {
+    cue_step.begin_synthetic_frame(get_context().get_unix_time_ms());
     add_synthetic_frame(state, payload.size());
   } else {
-    FrameStates states = add_media_frame(state, payload, unix_time_ms);
+    FrameStates states = add_media_frame(state, payload, unix_time_ms,
+                                         std::bind_front(&CueStep::begin_media_frame, &cue_step));
     if (states.before) {
+      begins_segment = true;
       pb::Record boundary;
       *boundary.mutable_state()->mutable_frames() = std::move(*states.before);
       writer.append(std::move(boundary));
     }
     state = std::move(states.after);
   }
+  const bool has_cue_request = cues_.value().finish_step(cue_step, begins_segment, record);
   get_pacer().add_frame(writer.get_state().frames(), state, payload.size());
   input_meter_.add_frame(get_context(), writer.get_state().frames(), state, payload.size());
   record.mutable_frame()->set_payload(std::move(payload));
@@ -131,6 +145,7 @@ void Session::append_frame(std::string payload, std::int64_t unix_time_ms) {
   // `vmesh publish` sends a group of B-frames at once, and an outage should not split it.
   const bool is_in_group = hello_.role == Role::kNone && state.media().awaits_picture();
   writer.append(std::move(record), now + max_delay, is_in_group ? now : now + interval);
+  if (has_cue_request) writer.flush_batch();
 }
 
 Duration Session::get_batch_delay(const pb::FrameState& previous,

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "ingest/client_connection.h"
+#include "ingest/cue_writer.h"
 #include "ingest/frame_log_owner.h"
 #include "ingest/hello.h"
 #include "ingest/input_meter.h"
@@ -25,6 +26,8 @@ class Session : public FrameLogOwner {
   // Takes the result of resolving the HELLO's channel.
   void handle_resolution(Resolution resolution);
   void handle_disconnect();
+  // Ignores `request` unless this session writes the frame log.
+  void handle_cue_request(const NodeId& source, const pb::CueRequest& request);
 
   [[nodiscard]] const Hello& get_hello() const { return hello_; }
   // Refuses the broadcaster unless its key is that of `config`.
@@ -85,6 +88,9 @@ class Session : public FrameLogOwner {
   // These require a writer. append_frame throws Error for an invalid payload.
   void append_frame(std::string payload, std::int64_t unix_time_ms);
   void append_end();
+  void answer_cue_requests(const pb::FrameState& committed) {
+    cues_.value().answer_requests(committed);
+  }
   // Null until the writer's first record is committed.
   [[nodiscard]] const pb::FrameState* find_committed_state();
 
@@ -94,6 +100,7 @@ class Session : public FrameLogOwner {
   // Takes the client's next frame. May throw Error.
   virtual void handle_frame(std::string payload, std::int64_t unix_time_ms) = 0;
 
+  void handle_grant(const log::Grant& grant) override;
   void parse_frame(IngestMessage message);
   // Returns how long the frame that turns `previous` into `state` may wait for its batch.
   [[nodiscard]] Duration get_batch_delay(const pb::FrameState& previous,
@@ -114,6 +121,7 @@ class Session : public FrameLogOwner {
   bool is_client_buffer_filling_ = false;
   bool is_end_implied_ = false;  // END had kImpliedEndBody.
   std::optional<Pacer> pacer_;
+  std::optional<CueWriter> cues_;  // Of the last writer.
   std::optional<std::pair<Sequence, MonotonicTime>> drain_start_;
 };
 

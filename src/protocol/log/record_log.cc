@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "log/cue_ids.h"
+
 namespace vmesh::log {
 namespace {
 
@@ -54,7 +56,7 @@ void RecordLog::advance_commit(Position committed) {
 }
 
 void RecordLog::trim(LogIndex index, pb::LiveEdge live_edge) {
-  *base_.mutable_summary() = summarize(index);
+  *base_.mutable_summary() = summarize_with_ids(index);
   *base_.mutable_live_edge() = std::move(live_edge);
   auto& epoch_ends = *base_.mutable_epoch_ends();
   for (; !records_.empty() && records_.front().index() <= index; records_.pop_front()) {
@@ -92,6 +94,17 @@ pb::LogSummary RecordLog::summarize(LogIndex index) const {
           ? base_.summary().epoch_start()
           : std::ranges::lower_bound(records_, summary.epoch(), {}, &pb::Record::epoch)
                 ->epoch_start();
+  return summary;
+}
+
+pb::LogSummary RecordLog::summarize_with_ids(LogIndex index) const {
+  pb::LogSummary summary = summarize(index);
+  if (base_.summary().has_cue_ids()) *summary.mutable_cue_ids() = base_.summary().cue_ids();
+  for (const pb::Record& record : records_) {
+    if (record.index() > index) break;
+    if (record.frame().has_cue_ids())
+      add_cue_ids(*summary.mutable_cue_ids(), record.frame().cue_ids());
+  }
   return summary;
 }
 

@@ -86,6 +86,8 @@ class RecordLog {
   [[nodiscard]] Epoch get_epoch(LogIndex index) const;
   [[nodiscard]] const pb::LogState& get_state(LogIndex index) const;
   [[nodiscard]] pb::LogSummary summarize(LogIndex index) const;
+  // The same with LogSummary.cue_ids, which a writer needs to continue the log.
+  [[nodiscard]] pb::LogSummary summarize_with_ids(LogIndex index) const;
 
   // True if the log holds `position`, as a record or as its base.
   [[nodiscard]] bool contains(Position position) const;

@@ -110,7 +110,7 @@ void ReplicaLog::handle_lease_request(const NodeId& source, const pb::LeaseReque
     return context_.send(source, std::move(message));
   }
   persist_fence_change();
-  *reply.mutable_tail() = records_.summarize(records_.get_tail().index);
+  *reply.mutable_tail() = records_.summarize_with_ids(records_.get_tail().index);
   *reply.mutable_incarnations() = environment_.incarnations;
   environment_.wal.send_after_sync(source, std::move(message));
 }

@@ -6,6 +6,7 @@
 #include "core/channel.h"
 #include "core/digest.h"
 #include "core/merges.h"
+#include "log/break_history.h"
 #include "log/segment_history.h"
 #include "runtime/policy_store.h"
 
@@ -114,6 +115,7 @@ void SegmentAssembler::begin_generation(const pb::Record& record) {
   live_edge_.set_first_sequence(first_sequence);
   live_edge_.clear_window();
   live_edge_.clear_history();
+  live_edge_.clear_ad_breaks();
 }
 
 void SegmentAssembler::end_paused_playlists() {
@@ -136,6 +138,7 @@ void SegmentAssembler::add_ended_playlist(bool is_paused) {
   if (live_edge_.broadcast().ended()) ended.mutable_broadcast()->set_ended(true);
   *ended.mutable_window() = live_edge_.window();
   *ended.mutable_history() = live_edge_.history();
+  *ended.mutable_ad_breaks() = live_edge_.ad_breaks();
   if (!parts_.empty()) *ended.mutable_open_segment() = live_edge_.open_segment();
 }
 
@@ -147,6 +150,7 @@ SegmentAssembler::Step SegmentAssembler::apply_next(const RecordLog& records) {
                            checkpoint.paused() != live_edge_.paused() ||
                            checkpoint.idleness() != live_edge_.idleness();
   if (get_generation(record) != live_edge_.generation()) begin_generation(record);
+  add_breaks(live_edge_, record.chunk().cues());
   if (record.chunk().has_part_end()) step.segment = add_part(records);
   if (record.chunk().ends_segment()) {
     step.segment = assemble_segment(records);
@@ -154,6 +158,7 @@ SegmentAssembler::Step SegmentAssembler::apply_next(const RecordLog& records) {
     remove_expired_playlists(step.segment->info().sequence(), record.chunk().retention_floor());
     trim_history(*live_edge_.mutable_history(), get_retention(get_config()),
                  record.chunk().retention_floor());
+    trim_breaks(live_edge_);
   }
   if (checkpoint.segment_frame_count() == 0) {
     boundary_index_ = part_boundary_index_ = applied_index_;
@@ -221,6 +226,7 @@ SegmentPointer SegmentAssembler::add_part(const RecordLog& records) {
   pb::SegmentInfo& open = *live_edge_.mutable_open_segment();
   open.set_sequence(get_output_sequence(last));
   open.set_discontinuity_sequence(last.state().checkpoint().discontinuity_sequence());
+  open.set_unix_time_ms(chunk.cues().unix_time_ms());
   if (chunk.has_segment_media()) add_part_media(open, chunk.segment_media());
   set_policy_version(records, open);
   const auto part =
@@ -263,6 +269,7 @@ SegmentPointer SegmentAssembler::assemble_segment(const RecordLog& records) cons
   info.set_epoch(last.epoch());
   info.set_duration_us(chunk.segment_duration_us());
   info.set_discontinuity_sequence(checkpoint.discontinuity_sequence());
+  info.set_unix_time_ms(chunk.cues().unix_time_ms());
   info.set_size(body.size());
   info.set_digest(compute_digest(body));
   set_policy_version(records, info);

@@ -48,7 +48,7 @@ bool continues_span(const pb::HistorySpan& span, const pb::HistorySpan& next) {
   const std::int64_t duration_us = get_duration_us(span);
   return span.discontinuity_sequence() == next.discontinuity_sequence() &&
          next.config().ByteSizeLong() == 0 &&
-         (!span.has_config() ||
+         ((!has_date(span) && !has_date(next)) ||
           std::abs(span.date_us() + duration_us - next.date_us()) <= kMaxDateErrorUs);
 }
 
@@ -56,7 +56,7 @@ bool continues_span(const pb::HistorySpan& span, const pb::HistorySpan& next) {
 void remove_segments(History& history, std::int64_t count) {
   pb::HistorySpan& span = history[0];
   span.set_sequence(span.sequence() + count);
-  if (span.has_config()) span.set_date_us(span.date_us() + count * span.durations_us(0));
+  if (has_date(span)) span.set_date_us(span.date_us() + count * span.durations_us(0));
   span.set_segment_counts(0, span.segment_counts(0) - count);
   if (span.segment_counts(0) > 0) return;
   span.mutable_durations_us()->erase(span.durations_us().begin());
@@ -73,7 +73,7 @@ void append_to_history(History& history, const pb::SegmentInfo& info) {
   pb::HistorySpan next;
   next.set_sequence(info.sequence());
   next.set_discontinuity_sequence(info.discontinuity_sequence());
-  next.set_date_us(info.media().unix_time_ms() * 1000);
+  next.set_date_us(get_unix_time_ms(info) * 1000);
   if (info.has_media()) {
     const pb::MediaConfig& config = info.media().config();
     *next.mutable_config() = has_last_config(history, config) ? pb::MediaConfig() : config;

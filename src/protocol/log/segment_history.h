@@ -24,6 +24,15 @@ inline constexpr int kMaxEndedCount = 32;
   return span.has_config() && span.config().ByteSizeLong() == 0;
 }
 
+// Returns 0 for a synthetic segment before its broadcast's first cue.
+[[nodiscard]] inline std::int64_t get_unix_time_ms(const pb::SegmentInfo& info) {
+  return info.has_media() ? info.media().unix_time_ms() : info.unix_time_ms();
+}
+
+[[nodiscard]] inline bool has_date(const pb::HistorySpan& span) {
+  return span.has_config() || span.date_us() != 0;
+}
+
 // Adds the segment after the last one.
 void append_to_history(History& history, const pb::SegmentInfo& info);
 

@@ -78,6 +78,7 @@ void begin_broadcast(pb::FrameState& state) {
   if (!state.broadcast().ended()) return;
   state.mutable_broadcast()->set_ended(false);
   state.mutable_broadcast()->set_number(state.broadcast().number() + 1);
+  state.clear_cues();
   // Its playlists are new, so its dates need not follow the previous broadcast's.
   if (state.has_media()) state.mutable_media()->clear_unix_time_offset_ms();
 }

@@ -257,6 +257,8 @@ class LogCore::Services {
     switch (message.log().body_case()) {
       case pb::LogMessage::kStatusReply:
         return channel_status_.handle_reply(source, message.log().status_reply());
+      case pb::LogMessage::kCueRequest:
+        return ingest_.handle_message(source, message);
       case pb::LogMessage::kSyncNotice:
         if (message.log_number() == kFrameLog) transcoders_.handle_sync_notice(source, message);
         return replicas_.handle_message(source, std::move(message));

@@ -29,12 +29,31 @@ inline constexpr std::array kTakeoverCauses = {
     pb::CAUSE_CPU_OVERLOAD, pb::CAUSE_DRAIN,         pb::CAUSE_REBALANCE,
     pb::CAUSE_PREEMPTED,    pb::CAUSE_DEGRADED_LINK, pb::CAUSE_RELEASED};
 
+// What became of an SCTE-35 section or an ID3 tag of an input.
+enum class SignalResult : std::uint8_t {
+  kAccepted,
+  kMalformed,
+  kOverLimit,
+  kOutOfRange,
+  kProtocolLevel
+};
+inline constexpr std::array kSignalResultNames = {"accepted", "malformed", "over_limit",
+                                                  "out_of_range", "protocol_level"};
+
+[[nodiscard]] inline const char* get_signal_result_name(SignalResult result) {
+  return kSignalResultNames.at(static_cast<std::size_t>(result));
+}
+
 struct Statistics {
   // From the arrival of a segment's last frame to the commit of the segment, at a replica.
   DelayHistogram segment_delay;
   DelayHistogram takeover_duration;  // Of renditions. See Grant::takeover_duration.
   std::array<std::uint64_t, kTakeoverCauses.size()> takeover_counts{};  // Of renditions.
+  std::array<std::uint64_t, kSignalResultNames.size()> signal_counts{};
 
+  void count_signals(SignalResult result, std::uint64_t count) {
+    signal_counts.at(static_cast<std::size_t>(result)) += count;
+  }
   void count_takeover(pb::Cause cause) {
     ++takeover_counts[std::find(kTakeoverCauses.begin(), kTakeoverCauses.end() - 1, cause) -
                       kTakeoverCauses.begin()];

@@ -23,8 +23,20 @@ Job take_frame(pb::Record& record, Sequence sequence) {
                      input.fps(),
                      sequence,
                      std::move(*record.mutable_frame()->mutable_payload()),
-                     input.discontinuity_sequence()};
+                     input.discontinuity_sequence(),
+                     {record.frame().metadata().begin(), record.frame().metadata().end()}};
   return job;
+}
+
+pb::SegmentCues list_segment_cues(const pb::CueState& state) {
+  pb::SegmentCues cues;
+  cues.set_unix_time_ms(state.segment_unix_time_ms());
+  for (const pb::Cue& cue : state.cues()) {
+    if (cue.phase() == pb::Cue::PHASE_PENDING || !cue.has_ad_break()) continue;
+    pb::AdBreak& ad_break = *cues.add_ad_breaks() = cue.ad_break();
+    if (!ad_break.has_end_sequence()) ad_break.clear_in_section();
+  }
+  return cues;
 }
 
 void advance_checkpoint(pb::Checkpoint& checkpoint, const pb::Record& record,
@@ -81,6 +93,8 @@ Job create_job(pb::Record record, pb::Checkpoint& checkpoint, LogNumber log_numb
     checkpoint.set_segment_frame_count(0);
     checkpoint.set_segment_duration_us(0);
   }
+  if (input.has_cues() && (job.input.ends_segment || job.input.part_index))
+    job.pending.cues = list_segment_cues(input.cues());
   job.pending.checkpoint = checkpoint;
   return job;
 }

@@ -21,6 +21,7 @@ struct PendingJob {
   bool ends_batch = false;  // A chunk ends here, even if no segment or part does.
   std::optional<std::uint32_t> segment_duration_us;  // Set if the record ends a segment.
   std::optional<std::uint32_t> part_duration_us;     // Set if it ends a part.
+  std::optional<pb::SegmentCues> cues;  // Of that segment, if its broadcast has had any.
 };
 
 struct Job {

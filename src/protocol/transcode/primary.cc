@@ -445,6 +445,7 @@ void Primary::complete_job(codec::EncoderOutput output) {
     part_end.set_duration_us(*job.part_duration_us);
     part_end.set_segment_suffix(std::move(output.segment_suffix));
   }
+  if (job.cues) *chunk_.mutable_cues() = *std::move(job.cues);
   if (output.segment_media) *chunk_.mutable_segment_media() = *output.segment_media;
   if (chunk_.ends_segment() || chunk_.has_part_end() ||
       chunk_.payload().size() + chunk_.trailing_payload().size() >= kMaxChunkBytes) {

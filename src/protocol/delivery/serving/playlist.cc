@@ -1,8 +1,10 @@
 #include "delivery/serving/playlist.h"
 
-#include <fmt/chrono.h>
+#include <fmt/format.h>
 
 #include "codec/media_config.h"
+#include "delivery/serving/cue_tags.h"
+#include "log/segment_history.h"
 
 namespace vmesh::delivery {
 namespace {
@@ -54,8 +56,11 @@ std::string format_media_tags(const pb::MediaConfig& config, std::int64_t unix_t
     map_name = std::move(name);
     text = fmt::format("#EXT-X-MAP:URI=\"{}\"\n", map_name);
   }
-  return text + fmt::format("#EXT-X-PROGRAM-DATE-TIME:{:%Y-%m-%dT%H:%M:%S}.{:03}Z\n",
-                            fmt::gmtime(unix_time_ms / 1000), unix_time_ms % 1000);
+  return text + format_date_tag(unix_time_ms);
+}
+
+std::string format_date_tag(std::int64_t unix_time_ms) {
+  return fmt::format("#EXT-X-PROGRAM-DATE-TIME:{}\n", format_date(unix_time_ms));
 }
 
 std::string format_duration_tag(std::uint32_t duration_us) {
@@ -69,8 +74,8 @@ std::string_view get_segment_extension(pb::Codec codec) {
 std::string format_media_playlist(const pb::LiveEdge& live_edge, Sequence next_sequence,
                                   pb::Codec codec, bool lists_parts) {
   const auto& window = live_edge.window();
-  std::uint64_t discontinuity_sequence =
-      (window.empty() ? live_edge.open_segment() : window[0]).discontinuity_sequence();
+  const pb::SegmentInfo& first = window.empty() ? live_edge.open_segment() : window[0];
+  std::uint64_t discontinuity_sequence = first.discontinuity_sequence();
   std::string text = fmt::format(
       "#EXTM3U\n"
       "#EXT-X-VERSION:{}\n"
@@ -88,6 +93,9 @@ std::string format_media_playlist(const pb::LiveEdge& live_edge, Sequence next_s
     }
     if (info.has_media())
       text += format_media_tags(info.media().config(), info.media().unix_time_ms(), map_name);
+    if (info.unix_time_ms() != 0) text += format_date_tag(info.unix_time_ms());
+    if (&info == &first) text += format_earlier_ranges(live_edge, info.sequence(), info.sequence());
+    text += format_cue_tags(live_edge, info.sequence(), log::get_unix_time_ms(info));
   };
   Duration remaining = get_playlist_duration(live_edge);
   for (const pb::SegmentInfo& info : window) {

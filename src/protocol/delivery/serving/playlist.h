@@ -31,6 +31,7 @@ inline constexpr std::string_view kEndTag = "#EXT-X-ENDLIST\n";
 // Returns the tags of an fMP4 segment. `map_name` is the EXT-X-MAP in effect.
 [[nodiscard]] std::string format_media_tags(const pb::MediaConfig& config,
                                             std::int64_t unix_time_ms, std::string& map_name);
+[[nodiscard]] std::string format_date_tag(std::int64_t unix_time_ms);
 [[nodiscard]] std::string format_duration_tag(std::uint32_t duration_us);
 
 // Returns the extension of segment URIs, without the dot.

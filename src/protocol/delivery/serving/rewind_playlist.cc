@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/channel.h"
+#include "delivery/serving/cue_tags.h"
 #include "delivery/serving/playlist.h"
 #include "delivery/serving/responses.h"
 #include "log/segment_history.h"
@@ -81,9 +82,13 @@ std::string format_playlist(const pb::LiveEdge& live_edge, const RewindQuery& qu
     for (; discontinuity_sequence < entry.discontinuity_sequence; ++discontinuity_sequence) {
       text += "#EXT-X-DISCONTINUITY\n";
     }
-    if (entry.config != nullptr && (previous == nullptr || entry.span != previous->span)) {
-      text += format_media_tags(*entry.config, entry.date_us / 1000, map_name);
+    if (log::has_date(*entry.span) && (previous == nullptr || entry.span != previous->span)) {
+      text += entry.config != nullptr
+                  ? format_media_tags(*entry.config, entry.date_us / 1000, map_name)
+                  : format_date_tag(entry.date_us / 1000);
     }
+    if (previous == nullptr) text += format_earlier_ranges(live_edge, base + first, base + index);
+    text += format_cue_tags(live_edge, base + index, entry.date_us / 1000);
     if (previous == nullptr || entry.duration_us != previous->duration_us) {
       duration_tag = format_duration_tag(entry.duration_us);
     }
