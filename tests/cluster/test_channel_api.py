@@ -209,7 +209,8 @@ def test_slow_input_is_reported_and_then_suspended(cluster, api, clip_path, star
     )
 
 
-def test_commands_of_the_integration_guide_work(vmesh, cluster, tmp_path):
+def test_commands_of_the_integration_guide_work(vmesh, unstarted_cluster, tmp_path):
+    cluster = unstarted_cluster.start("--controller-option", "allow_private_webhooks=true")
     generate_clip(tmp_path / "clip.mp4", 4)
     script = "".join(re.findall(r"```sh\n(.*?)```", GUIDE.read_text(), re.DOTALL))
     script = script.replace("/tmp/mesh", str(cluster.directory))
@@ -222,5 +223,7 @@ def test_commands_of_the_integration_guide_work(vmesh, cluster, tmp_path):
     assert status == 0, text
     for expected in ('"width": 320', '"next_cursor": null', '"state": "suspended"'):
         assert expected in text
+    assert re.findall(r"webhook: (\w+\.ended)", text) == ["session.ended", "broadcast.ended"]
     state = cluster.show_channel("final")
     assert (state["priority"], state["suspended"]) == ("high", False)
+    assert set(cluster.get_process_states().values()) == {"running"}

@@ -187,6 +187,7 @@ void TestCluster::execute_effect(const NodeId& source, ControllerEffect effect) 
       Overloaded{
           [&](SendMessage& send) { send_message(source, std::move(send)); },
           [&](UpdatePeer&) {},
+          [&](events::WebhookRequest&) {},
           [&](StoreRead& read) {
             inputs_.emplace_back(source, is_store_available_
                                              ? store.execute(read)

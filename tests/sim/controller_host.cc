@@ -109,9 +109,29 @@ void ControllerHost::receive_watch_result(std::uint64_t index, control::StoreWat
   }
 }
 
+void ControllerHost::call_webhook(events::WebhookRequest request) {
+  const auto is_answered = std::make_shared<bool>();
+  const auto bind_answer = [&](std::shared_ptr<int> status) {
+    return bind_to_run([this, is_answered, status = std::move(status), id = request.request_id] {
+      if (std::exchange(*is_answered, true)) return;
+      handle_input(events::WebhookResult{id, *status, *status == 0 ? "timeout" : ""});
+    });
+  };
+  get_environment().schedule(to_real_duration(events::kWebhookTimeout),
+                             bind_answer(std::make_shared<int>()));
+  const auto status = std::make_shared<int>();
+  const Task answer = bind_answer(status);
+  Network& network = get_context().network;
+  network.send_packet(get_address(), kStoreAddress, [this, &network, request, status, answer] {
+    *status = receive_webhook_(request);
+    if (*status != 0) network.send_packet(kStoreAddress, get_address(), answer);
+  });
+}
+
 void ControllerHost::handle_input(control::ControllerInput input) {
   const auto execute_effect = Overloaded{
       [](UpdatePeer&) {},
+      [&](events::WebhookRequest& request) { call_webhook(std::move(request)); },
       [&](control::StoreRead& read) {
         call_store(read, control::StoreReadResult{read.request_id, "timeout"});
       },

@@ -28,9 +28,11 @@ class ConfigurationStore {
   void compact_history() { store_.compact_history(); }
 
   [[nodiscard]] const control::MemoryStore& get_content() const { return store_; }
-  void set_content(control::MemoryStore content) {
+  [[nodiscard]] std::optional<MonotonicTime> get_restore_time() const { return restore_time_; }
+  void set_content(control::MemoryStore content, MonotonicTime now) {
     end_watches();
     store_ = std::move(content);
+    restore_time_ = now;
   }
 
   // The configuration that was last committed, by name.
@@ -47,12 +49,15 @@ class ConfigurationStore {
   control::MemoryStore store_;
   std::map<Address, Watch> watches_;
   std::map<std::string, pb::ChannelConfig> channels_;
+  std::optional<MonotonicTime> restore_time_;  // Of the last set_content.
 };
 
 // Runs the production ControllerCore, and executes its effects in simulation.
 class ControllerHost : public Process {
  public:
   using ResponseCallback = std::function<void(const AdminResponse&)>;
+  // Returns the status, or 0 for no response. Runs at kStoreAddress, which is outside the cabinets.
+  using WebhookReceiver = std::function<int(const events::WebhookRequest&)>;
 
   ControllerHost(ProcessContext& context, const control::ControllerSettings& settings,
                  ConfigurationStore& store)
@@ -61,6 +66,7 @@ class ControllerHost : public Process {
   // `callback` never runs if the controller stops first.
   void send_request(control::ControlRequest request, ResponseCallback callback);
   [[nodiscard]] bool is_ready() const { return core_ && core_->is_ready(); }
+  void set_webhook_receiver(WebhookReceiver receiver) { receive_webhook_ = std::move(receiver); }
 
  private:
   void handle_start() override;
@@ -70,6 +76,7 @@ class ControllerHost : public Process {
   }
   void handle_input(control::ControllerInput input);
   void schedule_tick();
+  void call_webhook(events::WebhookRequest request);
   // Answers with the store's result, or with `timeout_result` if a message is lost.
   template <typename Request, typename Result>
   void call_store(Request request, Result timeout_result);
@@ -82,6 +89,7 @@ class ControllerHost : public Process {
   std::optional<control::ControllerCore> core_;
   std::map<RequestId, ResponseCallback> requests_;
   RequestId last_request_id_ = 0;
+  WebhookReceiver receive_webhook_;
   std::uint64_t watch_number_ = 0;  // Rises when a watch is replaced.
   std::uint64_t next_result_index_ = 0;
   std::map<std::uint64_t, control::StoreWatchResult> early_results_;  // By index.

@@ -195,7 +195,7 @@ void FaultInjector::schedule_store_restore(Duration delay) {
     const Duration duration = random.draw_duration(0s, random.draw_element({500ms, 5000ms}));
     add_partition(fmt::format("store outage and restore of revision={}", content.get_revision()),
                   {{kStoreAddress}}, duration);
-    store.set_content(content);
+    store.set_content(content, environment_.get_time());
     if (random.draw_bool(0.5)) return;
     for (const Cabinet& cabinet : cluster_.get_cabinets()) {
       ControllerHost* controller = cabinet.controller;

@@ -6,6 +6,7 @@
 #include "sim/channel_lifecycle.h"
 #include "sim/cpu_quota.h"
 #include "sim/encoder_overload.h"
+#include "sim/event_audit.h"
 #include "sim/fault_injector.h"
 #include "sim/maintenance.h"
 #include "sim/priority_audit.h"
@@ -104,10 +105,12 @@ class Simulation {
     workload_.fetch_retained_segments();
     workload_.fetch_interrupted_parts();
     workload_.check_merged_playlists();
-    if (scenario_.profile != Profile::kChannelLifecycle) return;
     workload_.set_limits({});
-    lifecycle_.check_ended_playlists();
-    lifecycle_.check_deletion();
+    if (scenario_.profile == Profile::kChannelLifecycle) {
+      lifecycle_.check_ended_playlists();
+      lifecycle_.check_deletion();
+    }
+    events_.check_completeness();
   }
 
   [[nodiscard]] const Cluster& get_cluster() const { return cluster_; }
@@ -139,6 +142,7 @@ class Simulation {
       return is_ready ? "" : "a process is not ready";
     });
     signed_playback_.create_main_key();
+    events_.start_consumers();
     workload_.create_channels();
     signed_playback_.start_changes();
     // Their faults also hit the first acquisition.
@@ -146,6 +150,7 @@ class Simulation {
         scenario_.profile == Profile::kEncoderOverload)
       return;
     wait_for_live_edge("startup", kStartupTimeout);
+    events_.check_prompt_starts();
     workload_.set_limits(LivenessLimits{.acknowledgement_stall = 1s, .live_edge_stall = 2500ms});
     environment_.run_for(random_.draw_duration(0s, 4s));
     check_standbys();
@@ -452,6 +457,7 @@ class Simulation {
   SharedBottleneck bottleneck_{cluster_, workload_, faults_};
   SignedPlayback signed_playback_{cluster_, history_, workload_, Random(random_).draw_bits()};
   PriorityAudit priority_audit_{cluster_};
+  EventAudit events_{cluster_, history_, ~Random(random_).draw_bits()};
 };
 
 }  // namespace

@@ -172,6 +172,7 @@ INSTANTIATE_TEST_SUITE_P(
                     Defect{"merge_keeps_names", {"P5"}, {.runs_second_failure = true}, 201},
                     Defect{"single_copy_commit", {"P27"}, {.low_latency = true}},
                     Defect{"stale_playlist", {"P27"}, {.low_latency = true}},
+                    Defect{"failover_event", {"P32"}}, Defect{"webhook_skips_pending", {"P32"}},
                     Defect{"stale_policy", {"P31"}}, Defect{"early_expiry", {"P3"}},
                     Defect{"no_final_segment", {"P7 delay"}}));
 

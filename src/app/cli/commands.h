@@ -17,6 +17,8 @@ void add_backup_commands(CLI::App& cluster_command);  // Adds backup, restore an
 void add_channel_command(CLI::App& app);
 void add_viewer_revocation_command(CLI::App& channel_command);
 void add_playback_key_command(CLI::App& app);
+void add_events_command(CLI::App& app);
+void add_webhook_command(CLI::App& app);
 void add_publish_command(CLI::App& app);
 void add_watch_command(CLI::App& app);
 void add_fault_command(CLI::App& app);

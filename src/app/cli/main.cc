@@ -19,6 +19,8 @@ int main(int argc, char** argv) {
   vmesh::cli::add_cluster_command(app);
   vmesh::cli::add_channel_command(app);
   vmesh::cli::add_playback_key_command(app);
+  vmesh::cli::add_events_command(app);
+  vmesh::cli::add_webhook_command(app);
   vmesh::cli::add_publish_command(app);
   vmesh::cli::add_watch_command(app);
   vmesh::cli::add_dashboard_command(app);

@@ -314,6 +314,24 @@ Json AdminClient::delete_playback_key(const std::string& id) const {
   return send_mutation({.method = "DELETE", .target = "/v1/playback-keys/" + id});
 }
 
+Json AdminClient::get_event_page(const std::string& cursor) const {
+  return fetch_from_controllers(
+      {.target = "/v1/events?after=" + cursor, .timeout = kStoreReadTimeout});
+}
+
+Json AdminClient::create_webhook(const std::string& url) const {
+  const std::string body = Json{{"url", url}}.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return send_mutation({"POST", "/v1/webhooks", body});
+}
+
+Json AdminClient::list_webhooks() const {
+  return fetch_from_controllers({.target = "/v1/webhooks", .timeout = kStoreReadTimeout});
+}
+
+Json AdminClient::delete_webhook(const std::string& id) const {
+  return send_mutation({.method = "DELETE", .target = "/v1/webhooks/" + id});
+}
+
 Json AdminClient::revoke_viewers(const std::string& channel,
                                  const std::vector<std::string>& viewer_ids) const {
   std::ignore = find_ready_controller();

@@ -61,6 +61,10 @@ class AdminClient {
   [[nodiscard]] Json create_playback_key(const std::string& body) const;
   [[nodiscard]] Json list_playback_keys() const;
   [[nodiscard]] Json delete_playback_key(const std::string& id) const;
+  [[nodiscard]] Json get_event_page(const std::string& cursor) const;
+  [[nodiscard]] Json create_webhook(const std::string& url) const;
+  [[nodiscard]] Json list_webhooks() const;
+  [[nodiscard]] Json delete_webhook(const std::string& id) const;
   [[nodiscard]] Json revoke_viewers(const std::string& channel,
                                     const std::vector<std::string>& viewer_ids) const;
   // Returns {"nodes", "channels", "policy", "revoked_ids", "authorities"}.

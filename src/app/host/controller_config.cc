@@ -49,6 +49,7 @@ ControllerConfig read_controller_config(TomlTable& table) {
   settings.merge_timeout = table.get_duration("merge_timeout", settings.merge_timeout);
   settings.archive_retention = table.get_duration("archive_retention", settings.archive_retention);
   settings.rebalance_delay = table.get_duration("rebalance_delay", settings.rebalance_delay);
+  config.allows_private_webhooks = table.get_boolean("allow_private_webhooks", false);
   config.etcd = read_etcd_config(table);
   config.etcd.crl_file = table.get_path("etcd_crl_file");
   if (config.etcd.crl_file.empty())

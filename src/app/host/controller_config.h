@@ -26,6 +26,7 @@ struct ControllerConfig {
   node::ProcessConfig process;
   ControllerSettings settings;
   EtcdConfig etcd;
+  bool allows_private_webhooks = false;
 };
 
 // Throws Error("bad_config"), also for an unknown key.

@@ -7,11 +7,13 @@
 
 #include "core/overloaded.h"
 #include "core/session_end.h"
+#include "events/event_api.h"
 #include "host/data_directory.h"
 #include "host/process_routes.h"
 #include "security/secret.h"
 #include "system/system.h"
 #include "web/assets.h"
+#include "webhook/address_guard.h"
 
 namespace vmesh::control {
 namespace {
@@ -23,6 +25,7 @@ constexpr std::size_t kMaxAdminConnectionCount = 2048;
 // A controller of a large fleet gets hundreds of small messages a second, none of them urgent.
 constexpr Duration kBatchInterval = 8ms;
 constexpr Duration kStoreWarningInterval = 10s;
+constexpr std::size_t kWebhookSecretSize = 32;
 
 }  // namespace
 
@@ -69,6 +72,7 @@ void ControllerServer::run() {
     process_.schedule_tick(MonotonicClock::now() + kControllerTickInterval);
     handle_input(Tick{});
     update_etcd_crl();
+    webhooks_.remove_idle_clients();
     etcd_members_.handle_tick(core_.can_declare_failures(),
                               is_store_available_ ? core_.get_owner_count() : 0);
   });
@@ -106,6 +110,10 @@ void ControllerServer::add_routes() {
   add_control_route("POST", "/v1/playback-keys", Kind::kCreatePlaybackKey, Access::kBackend);
   add_control_route("GET", "/v1/playback-keys", Kind::kListPlaybackKeys, Access::kBackend);
   add_control_route("DELETE", "/v1/playback-keys/*", Kind::kDeletePlaybackKey, Access::kBackend);
+  add_control_route("GET", "/v1/events", Kind::kListEvents, Access::kBackend);
+  add_control_route("POST", "/v1/webhooks", Kind::kCreateWebhook, Access::kBackend);
+  add_control_route("GET", "/v1/webhooks", Kind::kListWebhooks, Access::kBackend);
+  add_control_route("DELETE", "/v1/webhooks/*", Kind::kDeleteWebhook, Access::kBackend);
   add_control_route("GET", "/v1/cluster", Kind::kGetCluster);
   add_control_route("GET", "/v1/primaries", Kind::kListPrimaries);
   add_control_route("POST", "/v1/lifecycle", Kind::kSetLifecycle);
@@ -128,6 +136,11 @@ void ControllerServer::add_control_route(std::string method, std::string path, K
         const bool needs_key = kind == Kind::kCreateChannel || kind == Kind::kRotateKey ||
                                kind == Kind::kCreatePlaybackKey;
         std::string stream_key = needs_key ? security::generate_secret() : std::string();
+        if (kind == Kind::kCreateWebhook) {
+          webhook::check_url(events::parse_webhook_request(request.body),
+                             config_.allows_private_webhooks);
+          stream_key = security::generate_random_bytes(kWebhookSecretSize);
+        }
         responders_[++last_request_id_] = [this, kind, respond](net::AdminReply reply) {
           if (kind == Kind::kGetCluster && reply.status == 200) {
             nlohmann::json body = nlohmann::json::parse(reply.body);
@@ -192,6 +205,7 @@ void ControllerServer::add_metrics() {
         return values;
       });
   add_input_metrics();
+  add_webhook_metrics();
   metrics.add_gauge("vmesh_etcd_alarms", "Active alarms of etcd, each of which stops all writes.",
                     [this] { return etcd_members_.list_alarms().size(); });
   metrics.add_gauge("vmesh_etcd_members_up", "Voting etcd members that answered the last poll.",
@@ -221,6 +235,24 @@ void ControllerServer::add_input_metrics() {
   add_family("start_time_seconds", "Start", &Input::start_unix_time_ms, 0.001);
 }
 
+void ControllerServer::add_webhook_metrics() {
+  using Status = events::WebhookStatus;
+  const auto add_family = [&](const char* name, const char* help, auto get_value) {
+    process_.get_metrics().add_gauge_family(name, help, {"webhook"}, [this, get_value] {
+      node::Metrics::Family values;
+      for (const Status& status : core_.list_webhooks())
+        values[{status.id}] = static_cast<double>(std::invoke(get_value, status));
+      return values;
+    });
+  };
+  add_family("vmesh_webhook_up", "0 if the webhook is failing or disabled.",
+             [](const Status& status) { return status.last_error.empty(); });
+  add_family("vmesh_webhook_pending_events", "Events that the receiver has not accepted yet.",
+             &Status::pending_event_count);
+  add_family("vmesh_webhook_expired_events", "Events that were overwritten before their delivery.",
+             &Status::expired_event_count);
+}
+
 void ControllerServer::handle_input(ControllerInput input) {
   for (ControllerEffect& effect : core_.handle(std::move(input), MonotonicClock::now())) {
     execute_effect(effect);
@@ -229,32 +261,34 @@ void ControllerServer::handle_input(ControllerInput input) {
 }
 
 void ControllerServer::execute_effect(ControllerEffect& effect) {
-  std::visit(Overloaded{
-                 [&](SendMessage& send) { transport_.send(std::move(send)); },
-                 [&](UpdatePeer& update) { transport_.update_peer(update.node); },
-                 [&](StoreRead& read) {
-                   etcd_.read_entries(read, [this](StoreReadResult result) {
-                     report_store_result(result.error);
-                     handle_input(std::move(result));
-                   });
-                 },
-                 [&](StoreWatch& watch) {
-                   etcd_.watch_entries(
-                       watch, [this](StoreWatchResult result) { handle_input(std::move(result)); });
-                 },
-                 [&](StoreWrite& write) {
-                   etcd_.write_entry(
-                       write, [this](StoreWriteResult result) { handle_input(std::move(result)); });
-                 },
-                 [&](AdminResponse& response) {
-                   responders_.at(response.request_id)({.status = response.status,
-                                                        .body = std::move(response.json),
-                                                        .etag = std::move(response.etag)});
-                   responders_.erase(response.request_id);
-                 },
-                 [&](Event& event) { process_.report_event(event); },
-             },
-             effect);
+  std::visit(
+      Overloaded{
+          [&](SendMessage& send) { transport_.send(std::move(send)); },
+          [&](UpdatePeer& update) { transport_.update_peer(update.node); },
+          [&](StoreRead& read) {
+            etcd_.read_entries(read, [this](StoreReadResult result) {
+              report_store_result(result.error);
+              handle_input(std::move(result));
+            });
+          },
+          [&](StoreWatch& watch) {
+            etcd_.watch_entries(
+                watch, [this](StoreWatchResult result) { handle_input(std::move(result)); });
+          },
+          [&](StoreWrite& write) {
+            etcd_.write_entry(write,
+                              [this](StoreWriteResult result) { handle_input(std::move(result)); });
+          },
+          [&](AdminResponse& response) {
+            responders_.at(response.request_id)({.status = response.status,
+                                                 .body = std::move(response.json),
+                                                 .etag = std::move(response.etag)});
+            responders_.erase(response.request_id);
+          },
+          [&](Event& event) { process_.report_event(event); },
+          [&](events::WebhookRequest& request) { webhooks_.send_request(std::move(request)); },
+      },
+      effect);
 }
 
 void ControllerServer::update_etcd_crl() {

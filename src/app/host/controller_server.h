@@ -11,6 +11,7 @@
 #include "host/tombstone_file.h"
 #include "net/admin_server.h"
 #include "net/peer_transport.h"
+#include "webhook/webhook_sender.h"
 
 namespace vmesh::control {
 
@@ -31,6 +32,7 @@ class ControllerServer {
                          net::Access access = net::Access::kAdmin);
   void add_metrics();
   void add_input_metrics();
+  void add_webhook_metrics();
   void handle_input(ControllerInput input);
   void execute_effect(ControllerEffect& effect);
   void report_store_result(const std::string& error);
@@ -49,6 +51,9 @@ class ControllerServer {
   net::AdminServer admin_server_;
   EtcdClient etcd_;
   EtcdMemberManager etcd_members_;
+  webhook::WebhookSender webhooks_{
+      process_.get_io_context(), config_.allows_private_webhooks,
+      [this](events::WebhookResult result) { handle_input(std::move(result)); }};
   RequestId last_request_id_ = 0;
   std::map<RequestId, net::AdminResponder> responders_;
   bool is_store_available_ = true;

@@ -19,6 +19,8 @@ namespace vmesh {
 //   unchecked_evidence      any log of the process that saved the evidence counts as current
 //   merge_keeps_names       a merge keeps the old name for segments that may be uncommitted
 //   stale_policy            a node ignores the policy version that a segment requires
+//   failover_event          each epoch of a frame log ends its session, and starts another
+//   webhook_skips_pending   the next owner of a webhook forgets the events that had failed
 //   early_expiry            segments expire after a tenth of the retention period
 //   no_final_segment        the partial GOP at the end of a session is dropped
 //   forgotten_cue_ids       a new writer of the frame log forgets the ids of earlier cues

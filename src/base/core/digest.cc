@@ -60,4 +60,12 @@ std::string encode_hex(std::string_view data) {
   return text;
 }
 
+std::string encode_base64(std::string_view data) {
+  std::string text((data.size() + 2) / 3 * 4, '\0');  // OpenSSL also writes the terminator.
+  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
+                  reinterpret_cast<const unsigned char*>(data.data()),
+                  static_cast<int>(data.size()));
+  return text;
+}
+
 }  // namespace vmesh

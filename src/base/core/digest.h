@@ -20,5 +20,6 @@ namespace vmesh {
                                      std::size_t size);
 
 [[nodiscard]] std::string encode_hex(std::string_view data);
+[[nodiscard]] std::string encode_base64(std::string_view data);  // With padding.
 
 }  // namespace vmesh

@@ -108,15 +108,20 @@ bool has_later_change(const pb::PlaybackKeySet& left, const pb::PlaybackKeySet& 
   const auto is_known = [&](std::uint64_t serial) { return serials.contains(serial); };
   if (!std::ranges::all_of(left.deleted_serials(), is_known)) return true;
   for (const pb::PlaybackKey& key : right.keys()) serials.insert(key.serial());
-  return !std::ranges::all_of(left.keys(), is_known, &pb::PlaybackKey::serial);
+  for (const pb::Webhook& webhook : right.webhooks()) serials.insert(webhook.serial());
+  return !std::ranges::all_of(left.keys(), is_known, &pb::PlaybackKey::serial) ||
+         !std::ranges::all_of(left.webhooks(), is_known, &pb::Webhook::serial);
 }
 
 pb::PlaybackKeySet merge_key_sets(const pb::PlaybackKeySet& left, const pb::PlaybackKeySet& right) {
   std::set<std::uint64_t> deleted_serials;
   std::map<std::uint64_t, const pb::PlaybackKey*> keys;
+  std::map<std::uint64_t, const pb::Webhook*> webhooks;
   for (const pb::PlaybackKeySet* key_set : {&left, &right}) {
     deleted_serials.insert(key_set->deleted_serials().begin(), key_set->deleted_serials().end());
     for (const pb::PlaybackKey& key : key_set->keys()) keys.emplace(key.serial(), &key);
+    for (const pb::Webhook& webhook : key_set->webhooks())
+      webhooks.emplace(webhook.serial(), &webhook);
   }
   pb::PlaybackKeySet merged;
   merged.set_version(std::max(left.version(), right.version()));
@@ -124,12 +129,17 @@ pb::PlaybackKeySet merge_key_sets(const pb::PlaybackKeySet& left, const pb::Play
   for (const auto& [serial, key] : keys) {
     if (!deleted_serials.contains(serial)) *merged.add_keys() = *key;
   }
+  for (const auto& [serial, webhook] : webhooks) {
+    if (!deleted_serials.contains(serial)) *merged.add_webhooks() = *webhook;
+  }
   return merged;
 }
 
 std::uint64_t compute_checksum(const pb::PlaybackKeySet& key_set) {
   std::uint64_t checksum = 0;
   for (const pb::PlaybackKey& key : key_set.keys()) checksum += compute_hash("key", key.serial());
+  for (const pb::Webhook& webhook : key_set.webhooks())
+    checksum += compute_hash("webhook", webhook.serial());
   for (const std::uint64_t serial : key_set.deleted_serials()) {
     checksum += compute_hash("deleted", serial);
   }

@@ -18,6 +18,8 @@ using PageId = std::uint64_t;
 inline constexpr ViewerDigest kAnonymousViewer = 0;
 inline constexpr std::size_t kMaxViewerIdSize = 256;
 inline constexpr int kPageDigestCount = 128;  // Of every RevocationPage.
+inline constexpr int kMaxWebhookCount = 16;
+inline constexpr std::size_t kMaxWebhookUrlSize = 2048;
 
 [[nodiscard]] ViewerDigest compute_viewer_digest(std::string_view viewer_id);
 
@@ -53,13 +55,13 @@ void merge_revocations(const pb::ChannelConfig& other, pb::ChannelConfig& config
 // True if `config`, of the page's channel, shows that the page belongs to a deleted channel.
 [[nodiscard]] bool is_orphan_page(const pb::RevocationPage& page, const pb::ChannelConfig& config);
 
-// True if `left` has a key or a deletion that `right` does not know.
+// True if `left` has a key, a webhook or a deletion that `right` does not know.
 [[nodiscard]] bool has_later_change(const pb::PlaybackKeySet& left,
                                     const pb::PlaybackKeySet& right);
 // The result has the higher version.
 [[nodiscard]] pb::PlaybackKeySet merge_key_sets(const pb::PlaybackKeySet& left,
                                                 const pb::PlaybackKeySet& right);
-// Depends on the keys and deletions, and is 0 without any.
+// Depends on the keys, webhooks and deletions, and is 0 without any.
 [[nodiscard]] std::uint64_t compute_checksum(const pb::PlaybackKeySet& key_set);
 
 }  // namespace vmesh

@@ -9,6 +9,7 @@
 #include <charconv>
 #include <utility>
 
+#include "core/digest.h"
 #include "core/error.h"
 
 namespace vmesh::control {
@@ -29,14 +30,6 @@ constexpr Revision kCompactionInterval = 32768;
 constexpr std::size_t kMaxWatchMessageSize = 64 << 20;
 constexpr int kMaxPageEntryCount = 2048;
 constexpr int kResourceExhaustedCode = 8;  // gRPC's status for the NOSPACE alarm.
-
-std::string encode_base64(std::string_view data) {
-  std::string text((data.size() + 2) / 3 * 4, '\0');  // OpenSSL also writes the terminator.
-  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
-                  reinterpret_cast<const unsigned char*>(data.data()),
-                  static_cast<int>(data.size()));
-  return text;
-}
 
 std::string decode_base64(const std::string& text) {
   std::string data(text.size(), '\0');

@@ -18,7 +18,7 @@ namespace vmesh::net {
   const pb::ControlMessage& control = message.control();
   return control.has_report_request() || control.has_probe() || control.has_lookup_request() ||
          control.has_upload_request() || control.has_sync_response() ||
-         control.has_activated_channel_id();
+         control.has_activated_channel_id() || control.has_event_report();
 }
 
 }  // namespace vmesh::net

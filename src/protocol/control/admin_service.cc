@@ -10,6 +10,7 @@
 #include "control/channel_request.h"
 #include "control/playback_request.h"
 #include "core/channel.h"
+#include "events/event_api.h"
 
 namespace vmesh::control {
 namespace {
@@ -60,6 +61,8 @@ void AdminService::handle_request(ControlRequest request) {
     } else if (kind == Kind::kDeletePlaybackKey) {
       operation.playback_key.set_id(std::exchange(operation.request.channel, {}));
       check_key_id(operation.playback_key.id());
+    } else if (kind == Kind::kDeleteWebhook) {
+      operation.request.body = std::exchange(operation.request.channel, {});
     } else if (kind == Kind::kRestoreBackup) {
       operation.restoration.emplace(operation.request.body);
     } else if (kind == Kind::kSetLifecycle) {
@@ -178,7 +181,9 @@ std::optional<pb::DirectoryEntries> AdminService::find_changed_entries(
     return entries;
   }
   if (operation.request.kind == Kind::kCreatePlaybackKey ||
-      operation.request.kind == Kind::kDeletePlaybackKey) {
+      operation.request.kind == Kind::kDeletePlaybackKey ||
+      operation.request.kind == Kind::kCreateWebhook ||
+      operation.request.kind == Kind::kDeleteWebhook) {
     *entries.mutable_policy()->mutable_playback_keys() = mirror.get_playback_keys();
     return entries;
   }
@@ -310,6 +315,8 @@ std::optional<AdminReply> AdminService::advance_operation(AdminOperation& operat
   if (request.kind == Kind::kGetChannel)
     return advance_inspection(context_, operation, mirror.find_channel(request.channel));
   if (request.kind == Kind::kListPlaybackKeys) return playback_keys_.list_keys();
+  if (request.kind == Kind::kListEvents) return events::list_events(mirror, request.query);
+  if (request.kind == Kind::kListWebhooks) return events::list_webhooks(mirror);
   if (age >= kOperationTimeout) {
     return create_error_reply(503,
                               Error("unavailable",
@@ -336,6 +343,10 @@ std::optional<AdminReply> AdminService::advance_operation(AdminOperation& operat
   if (request.kind == Kind::kCreatePlaybackKey) return playback_keys_.advance_creation(operation);
   if (request.kind == Kind::kDeletePlaybackKey) return playback_keys_.advance_deletion(operation);
   if (request.kind == Kind::kRevokeViewers) return revocations_.advance_revocation(operation);
+  if (request.kind == Kind::kCreateWebhook)
+    return events::advance_webhook_creation(context_, state_.get_mirror(), operation);
+  if (request.kind == Kind::kDeleteWebhook)
+    return events::advance_webhook_deletion(context_, state_.get_mirror(), operation);
   if (!mirror.can_write_channel(request.channel)) return std::nullopt;
   const pb::ChannelRecord* stored = mirror.find_channel(request.channel);
   if (request.kind == Kind::kCreateChannel) return creator_.advance_creation(operation, stored);

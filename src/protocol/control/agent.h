@@ -44,6 +44,9 @@ class Agent : public ChannelResolver {
   [[nodiscard]] bool is_registered() const;
   // True if a controller has answered one of the last three reports.
   [[nodiscard]] bool has_controller() const;
+  // The store of this era has every entry of the directory.
+  [[nodiscard]] StoreEra get_era() const { return era_; }
+  void send_to_controller(const pb::Message& message) { controllers_.send(message); }
 
  private:
   // An uninitialized channel with a replica here.

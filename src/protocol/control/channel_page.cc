@@ -43,13 +43,20 @@ ListedState get_listed_state(const pb::ChannelRecord& record) {
   return record.live() ? ListedState::kLive : ListedState::kOffAir;
 }
 
-PageRequest parse_page_request(std::string_view query) {
-  PageRequest request;
+std::vector<std::pair<std::string_view, std::string_view>> split_query(std::string_view query) {
+  std::vector<std::pair<std::string_view, std::string_view>> fields;
   while (!query.empty()) {
     const std::string_view field = query.substr(0, query.find('&'));
     query.remove_prefix(std::min(query.size(), field.size() + 1));
     const std::string_view key = field.substr(0, field.find('='));
-    const std::string_view value = field.substr(std::min(field.size(), key.size() + 1));
+    fields.emplace_back(key, field.substr(std::min(field.size(), key.size() + 1)));
+  }
+  return fields;
+}
+
+PageRequest parse_page_request(std::string_view query) {
+  PageRequest request;
+  for (const auto& [key, value] : split_query(query)) {
     if (key == "cursor") {
       // In a backup, "~" and a number continue with the revocations.
       if (!value.empty() && !is_valid_name(value.substr(value.starts_with('~') ? 1 : 0)))

@@ -21,6 +21,10 @@ inline constexpr std::array<std::string_view, 3> kListedStateNames = {"off_air",
 
 [[nodiscard]] ListedState get_listed_state(const pb::ChannelRecord& record);
 
+// Returns the keys and values of a query string, without decoding them.
+[[nodiscard]] std::vector<std::pair<std::string_view, std::string_view>> split_query(
+    std::string_view query);
+
 struct PageRequest {
   std::size_t limit = std::numeric_limits<std::size_t>::max();
   std::string cursor;  // The first name.

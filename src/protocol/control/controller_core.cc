@@ -13,6 +13,9 @@
 #include "core/channel.h"
 #include "core/overloaded.h"
 #include "core/topology.h"
+#include "events/event_api.h"
+#include "events/event_collector.h"
+#include "events/webhook_dispatcher.h"
 
 namespace vmesh::control {
 namespace {
@@ -67,6 +70,7 @@ class ControllerCore::Services {
                      context_.set_unix_time_ms(request.unix_time_ms);
                      admin_.handle_request(std::move(request));
                    },
+                   [&](events::WebhookResult& result) { webhooks_.handle_result(result); },
                },
                input);
   }
@@ -82,6 +86,7 @@ class ControllerCore::Services {
     handle_store_change();
     repair_.handle_tick();
     state_.maintain_playback_records();
+    webhooks_.handle_tick();
   }
 
   void handle_message(const NodeId& source, const pb::ControlMessage& message) {
@@ -104,6 +109,8 @@ class ControllerCore::Services {
         return nodes_.handle_lookup(source, message.lookup_request());
       case pb::ControlMessage::kFleetSummary:
         return state_.get_monitor().handle_summary(source, message.fleet_summary());
+      case pb::ControlMessage::kEventReport:
+        return events_.handle_report(source, message.event_report());
       default:
         return;
     }
@@ -123,6 +130,8 @@ class ControllerCore::Services {
     register_controller();
     nodes_.answer_lookups();
     admin_.advance_operations();
+    events_.append_events();
+    webhooks_.send_requests();
   }
 
   void register_controller() {
@@ -148,6 +157,8 @@ class ControllerCore::Services {
   NodeService nodes_;
   AdminService admin_;
   RepairService repair_;
+  events::EventCollector events_{context_, state_};
+  events::WebhookDispatcher webhooks_{context_, state_};
   Throttle registration_throttle_;
 };
 
@@ -227,6 +238,10 @@ std::map<std::string, pb::InputStatus> ControllerCore::list_inputs() const {
       inputs[name] = *std::move(input);
   }
   return inputs;
+}
+
+std::vector<events::WebhookStatus> ControllerCore::list_webhooks() const {
+  return events::list_webhook_statuses(services_->get_state().get_mirror());
 }
 
 EtcdZones ControllerCore::list_zones() const {

@@ -12,6 +12,8 @@
 #include "control/store.h"
 #include "control/tombstone_cache.h"
 #include "core/time.h"
+#include "events/webhook_messages.h"
+#include "events/webhook_status.h"
 #include "runtime/inputs.h"
 
 namespace vmesh::control {
@@ -31,6 +33,8 @@ struct ControllerSettings {
   Duration archive_retention{};
   // A node takes part in rebalancing once it has been stable for this long.
   Duration rebalance_delay = 600s;
+  // The size of the event log, which all controllers must share. Only tests change it.
+  std::size_t event_page_count = 8193;
 };
 
 // A request to the admin API. Answered by one AdminResponse within 20 s.
@@ -56,6 +60,10 @@ struct ControlRequest {
     kCreatePlaybackKey,  // Its session secret derives from `stream_key`.
     kListPlaybackKeys,
     kDeletePlaybackKey,  // `channel` is the key's id.
+    kListEvents,
+    kCreateWebhook,  // Its secret derives from `stream_key`. The host has checked the body.
+    kListWebhooks,
+    kDeleteWebhook,  // `channel` is the webhook's id.
   };
 
   RequestId request_id = 0;  // Not 0.
@@ -65,7 +73,7 @@ struct ControlRequest {
   // kCreateChannel and kRotateKey: a new random key, or the salt of one that the body derives.
   std::string stream_key;
   std::int64_t unix_time_ms = 0;  // Wall-clock time of arrival. See core/write_stamp.h.
-  std::string query;              // kListChannels and kGetBackup.
+  std::string query;              // kListChannels, kListEvents and kGetBackup.
   std::string if_match;           // kUpdateChannel: the value of that header.
 };
 
@@ -80,9 +88,9 @@ struct HealthCounts {
 };
 
 using ControllerInput = std::variant<Tick, PeerMessage, StoreReadResult, StoreWatchResult,
-                                     StoreWriteResult, ControlRequest>;
-using ControllerEffect =
-    std::variant<SendMessage, UpdatePeer, StoreRead, StoreWatch, StoreWrite, AdminResponse, Event>;
+                                     StoreWriteResult, ControlRequest, events::WebhookResult>;
+using ControllerEffect = std::variant<SendMessage, UpdatePeer, StoreRead, StoreWatch, StoreWrite,
+                                      AdminResponse, Event, events::WebhookRequest>;
 
 class ControllerContext;
 
@@ -118,6 +126,7 @@ class ControllerCore {
   [[nodiscard]] EtcdZones list_zones() const;
   // Only those with an input, at a cost that the others do not raise.
   [[nodiscard]] std::map<std::string, pb::InputStatus> list_inputs() const;
+  [[nodiscard]] std::vector<events::WebhookStatus> list_webhooks() const;
   // The host adds the saved tombstones before the first input, and saves each change.
   [[nodiscard]] TombstoneCache& get_tombstones();
 

@@ -33,6 +33,14 @@ std::optional<Error> find_entry_error(const pb::PolicyEntries& entries) {
       !std::ranges::all_of(key_set.keys(), is_valid_key)) {
     return Error("bad_key", "playback_keys has too many keys, or an invalid one");
   }
+  const auto is_valid_webhook = [](const pb::Webhook& webhook) {
+    return webhook.serial() != 0 && webhook.secret().size() >= kMinSecretSize &&
+           webhook.ByteSizeLong() <= kMaxWebhookUrlSize + kMaxKeySize;
+  };
+  if (key_set.webhooks_size() > kMergeAllowance * kMaxWebhookCount ||
+      !std::ranges::all_of(key_set.webhooks(), is_valid_webhook)) {
+    return Error("bad_webhook", "playback_keys has too many webhooks, or an invalid one");
+  }
   for (const pb::RevocationPage& page : entries.revocation_pages()) {
     if (is_valid_page(page)) continue;
     return Error("bad_page", "the revocation page with id={} does not match its hash", page.id());

@@ -19,6 +19,15 @@ using Json = nlohmann::json;
 constexpr std::size_t kMaxKeyIdSize = 64;
 constexpr std::size_t kMaxQuotedSize = 80;
 
+ViewerDigest parse_viewer_id(const Json& value) {
+  const std::string& id = get_string(value, "viewer_id");
+  if (!id.empty() && id.size() <= kMaxViewerIdSize) return compute_viewer_digest(id);
+  throw Error("bad_request", "viewer_id has {} bytes, expected 1 to {}", id.size(),
+              kMaxViewerIdSize);
+}
+
+}  // namespace
+
 Json parse_object(std::string_view body, std::initializer_list<std::string_view> keys) {
   Json object = Json::parse(body, nullptr, /*allow_exceptions=*/false);
   if (!object.is_object()) throw Error("bad_request", "the body is not a JSON object");
@@ -35,15 +44,6 @@ const std::string& get_string(const Json& value, std::string_view name) {
   throw Error("bad_request", "{} is {}, expected a string", name,
               value.is_null() ? "missing" : fmt::format("of type {}", value.type_name()));
 }
-
-ViewerDigest parse_viewer_id(const Json& value) {
-  const std::string& id = get_string(value, "viewer_id");
-  if (!id.empty() && id.size() <= kMaxViewerIdSize) return compute_viewer_digest(id);
-  throw Error("bad_request", "viewer_id has {} bytes, expected 1 to {}", id.size(),
-              kMaxViewerIdSize);
-}
-
-}  // namespace
 
 void check_key_id(std::string_view id) {
   const auto is_allowed = [](unsigned char character) {

@@ -2,6 +2,8 @@
 
 // The bodies of the admin requests of signed playback. Each function throws Error.
 
+#include <initializer_list>
+#include <nlohmann/json.hpp>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,6 +13,12 @@
 namespace vmesh::control {
 
 inline constexpr std::size_t kMaxRequestViewerCount = 1000;
+
+// Refuses a field that is not among `keys`.
+[[nodiscard]] nlohmann::json parse_object(std::string_view body,
+                                          std::initializer_list<std::string_view> keys);
+// `name` is the field's, for the error.
+[[nodiscard]] const std::string& get_string(const nlohmann::json& value, std::string_view name);
 
 void check_key_id(std::string_view id);
 // POST /v1/playback-keys. Sets `id` and `public_key_pem`.

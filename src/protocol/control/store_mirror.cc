@@ -153,6 +153,7 @@ void StoreMirror::apply_watched_entries() {
     if (!entry.key.empty()) apply_entry(entry);
     revision_ = entry.revision;
   }
+  events_.apply_pages();
   unwatched_writes_.erase(unwatched_writes_.begin(), unwatched_writes_.upper_bound(revision_));
   pass_barriers();
   if (needs_read()) start_read();
@@ -199,6 +200,7 @@ void StoreMirror::apply_entry(const StoreEntry& entry) {
     newest_key_ = entry.key;
     newest_revision_ = entry.revision;
   }
+  if (events_.add_entry(entry)) return;
 
   // Returns the new record, or null after reporting a malformed value.
   const auto update = [&](auto& table, const std::string& name, std::set<std::string>& changes) {
@@ -340,6 +342,10 @@ void StoreMirror::write_channel(pb::ChannelRecord record, std::function<void()> 
                 std::move(on_commit));
 }
 
+void StoreMirror::write_event_entry(std::string key, std::string value) {
+  if (is_verified_) enqueue_write(std::move(key), std::move(value));
+}
+
 void StoreMirror::import_node(const pb::NodeRecord& record, std::function<void()> on_commit) {
   enqueue_write(create_key(kNodeKeyPrefix, record.info().id()), record.SerializeAsString(),
                 std::move(on_commit));
@@ -440,6 +446,7 @@ void StoreMirror::handle_write_result(const StoreWriteResult& result) {
       return;
     }
     apply_entry({pending.write.key, pending.write.value, result.revision});
+    events_.apply_pages();
     if (pending.on_commit) pending.on_commit();
   }
   start_writes();

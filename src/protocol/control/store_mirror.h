@@ -14,6 +14,7 @@
 #include "control/store_watcher.h"
 #include "control/upgrade.h"
 #include "core/write_stamp.h"
+#include "events/event_store.h"
 #include "runtime/policy_store.h"
 
 namespace vmesh::control {
@@ -62,6 +63,7 @@ class StoreMirror {
   [[nodiscard]] const Table<pb::NodeInfo>& get_controllers() const { return controllers_; }
   [[nodiscard]] const Entry<pb::LifecycleRecord>& get_lifecycle() const { return lifecycle_; }
   [[nodiscard]] const pb::PlaybackKeySet& get_playback_keys() const { return playback_keys_; }
+  [[nodiscard]] const events::EventStore& get_events() const { return events_; }
   // Has the revocation pages, except those of deleted channels, and no keys.
   [[nodiscard]] const PolicyStore& get_policy_store() const { return policy_store_; }
   // The pages of deleted channels that the store still has.
@@ -107,11 +109,16 @@ class StoreMirror {
   // True if the mirror is fresh and verified, and knows the outcome of its last write of this key.
   [[nodiscard]] bool can_write_node(const NodeId& node_id) const;
   [[nodiscard]] bool can_write_channel(const std::string& name) const;
+  [[nodiscard]] bool can_write_event_entry(const std::string& key) const {
+    return is_verified_ && can_write(key);
+  }
 
   // Each requires can_write_*, and gives the record a new version. `on_commit` runs if the store
   // confirms the write.
   void write_node(pb::NodeRecord record, std::function<void()> on_commit);
   void write_channel(pb::ChannelRecord record, std::function<void()> on_commit);
+  // Writes a key of the EventStore. Does nothing unless can_write_event_entry.
+  void write_event_entry(std::string key, std::string value);
   // These need no verification, and do nothing while the outcome of the key's last write is
   // unknown. An imported record keeps its stamps, and its version unless that has only an era.
   void import_node(const pb::NodeRecord& record, std::function<void()> on_commit = {});
@@ -182,6 +189,7 @@ class StoreMirror {
   pb::PlaybackKeySet playback_keys_;
   PolicyStore policy_store_;
   std::set<PageId> orphan_page_ids_;
+  events::EventStore events_{context_.get_settings().event_page_count};
   std::uint64_t checksum_ = 0;  // See ReportResponse.checksum.
   std::map<std::string, Revision, std::less<>> revisions_by_key_;
   std::map<Revision, std::string> keys_by_revision_;

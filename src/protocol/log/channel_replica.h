@@ -56,6 +56,13 @@ class ChannelReplica {
 
   [[nodiscard]] bool is_active() const { return environment_.active; }
   [[nodiscard]] const ArchiveCopier& get_archives() const { return archives_; }
+  [[nodiscard]] const ReplicaLogs& get_logs() const { return logs_; }
+  // True if this replica can write, and every other member has recently reported that it votes.
+  [[nodiscard]] bool are_members_usable() const {
+    return environment_.wal.is_healthy() && !environment_.disk_share.is_exhausted() &&
+           backfill_.are_peers_active(config_.membership());
+  }
+  void set_stored_event_number(std::uint64_t number) { environment_.stored_event_number = number; }
   // True from the start of a member until it votes, and has copied the segments that it lacked.
   [[nodiscard]] bool is_recovering() const;
   [[nodiscard]] const pb::Incarnations& get_incarnations() const {

@@ -8,6 +8,7 @@
 
 #include "core/channel.h"
 #include "core/defects.h"
+#include "events/session_history.h"
 #include "log/commit_record.h"
 #include "runtime/congestion.h"
 #include "runtime/policy_store.h"
@@ -112,6 +113,7 @@ void ReplicaLog::handle_lease_request(const NodeId& source, const pb::LeaseReque
   persist_fence_change();
   *reply.mutable_tail() = records_.summarize_with_ids(records_.get_tail().index);
   *reply.mutable_incarnations() = environment_.incarnations;
+  if (!store_) events::carry_history(*reply.mutable_tail(), environment_.stored_event_number);
   environment_.wal.send_after_sync(source, std::move(message));
 }
 

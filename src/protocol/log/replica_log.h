@@ -34,7 +34,8 @@ struct ReplicaEnvironment {
   std::function<Learners(LogNumber)> get_learners;
   Duration retention = kDefaultRetention;
   DiskShare disk_share;
-  std::int64_t max_frame_bytes = 0;  // See DiskUsage.
+  std::uint64_t stored_event_number = 0;  // See events::carry_history.
+  std::int64_t max_frame_bytes = 0;       // See DiskUsage.
   LogIndex budgeted_index;  // disk_share counts the output of the frame log up to this record.
   MonotonicTime active_peers_time =
       kDistantPast;  // When all other members were last known to vote.

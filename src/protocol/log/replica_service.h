@@ -40,6 +40,9 @@ class ReplicaService : public SegmentReader {
   void handle_tick();
 
   [[nodiscard]] WalQueue& get_wal() { return wal_; }
+  [[nodiscard]] const std::map<ChannelId, std::unique_ptr<ChannelReplica>>& get_replicas() {
+    return replicas_;
+  }
   [[nodiscard]] bool is_busy() const;
   [[nodiscard]] std::size_t count_stalled_renditions() const;
   // Returns a channel for which ChannelReplica::is_recovering holds.

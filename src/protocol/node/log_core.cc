@@ -8,6 +8,7 @@
 #include "core/delivery_port.h"
 #include "core/ingest_protocol.h"
 #include "core/overloaded.h"
+#include "events/event_reporter.h"
 #include "ingest/ingest_service.h"
 #include "log/replica_service.h"
 #include "node/channel_status.h"
@@ -218,6 +219,7 @@ class LogCore::Services {
 
   void apply_directory_changes() {
     context_.apply_directory_changes([this](ChannelId channel_id) {
+      events_.handle_channel_change(channel_id);
       replicas_.handle_channel_change(channel_id);
       transcoders_.handle_channel_change(channel_id);
       ingest_.handle_channel_change(channel_id);
@@ -235,7 +237,9 @@ class LogCore::Services {
 
   void handle_message(const NodeId& source, pb::Message message) {
     isolation_.handle_message(source, message);
-    if (message.has_control()) {
+    if (message.control().has_event_confirmation()) {
+      events_.handle_confirmation(message.control().event_confirmation());
+    } else if (message.has_control()) {
       agent_.handle_message(source, message);
       poll_timer_.schedule_by(context_.get_time(), kMaxPollInterval);  // A report may be due.
     } else if (message.log().has_heartbeat()) {
@@ -259,6 +263,9 @@ class LogCore::Services {
         return channel_status_.handle_reply(source, message.log().status_reply());
       case pb::LogMessage::kCueRequest:
         return ingest_.handle_message(source, message);
+      case pb::LogMessage::kIngestRefusal:
+        events_.handle_refusal(message.channel_id(), message.log().ingest_refusal());
+        return replicas_.handle_message(source, std::move(message));
       case pb::LogMessage::kSyncNotice:
         if (message.log_number() == kFrameLog) transcoders_.handle_sync_notice(source, message);
         return replicas_.handle_message(source, std::move(message));
@@ -321,6 +328,7 @@ class LogCore::Services {
     agent_.handle_tick();
     apply_directory_changes();
     replicas_.handle_tick();
+    events_.handle_tick();
     channel_status_.handle_tick();
     isolation_.handle_tick();
     drain_.handle_tick(transcoders_.is_busy() || ingest_.is_busy());
@@ -335,6 +343,7 @@ class LogCore::Services {
   UpdatePublisher publisher_{context_};
   control::Agent agent_;
   log::ReplicaService replicas_;
+  events::EventReporter events_{context_, agent_, replicas_};
   transcode::TranscodeService transcoders_{context_};
   ingest::IngestService ingest_{context_, agent_};
   ReplicaExporter exporter_{context_, replicas_, publisher_};
