@@ -105,6 +105,15 @@ TEST_F(DeliverySetTest, TwoNodesServeAndBackUpAColdChannel) {
   EXPECT_LE(network_->max_peer_count, kCabinetCount + 10U);
 }
 
+TEST_F(DeliverySetTest, ReplicasServeAColdChannelSoNoSegmentIsRelayed) {
+  start_network(1);
+  for (int index = 0; index < 3; ++index) run_segment(40);
+  for (const auto& [node_id, count] : viewer_counts_) {
+    EXPECT_TRUE(network_->get_node(node_id).replica.active) << node_id;
+  }
+  EXPECT_EQ(network_->event_counts["segment_crossed_uplink"], 0);
+}
+
 TEST_F(DeliverySetTest, KeepsAJoinInItsRegion) {
   for (const int region_count : {3, kCabinetCount}) {
     start_network(region_count);
@@ -236,12 +245,15 @@ TEST_F(DeliverySetTest, RejoinsDuringAStallReachNoFurtherNodeAndSendFewMessages)
 TEST_F(DeliverySetTest, SkipsDeadMembersAndADeadRouter) {
   start_network(1);
   run_segment(40);
-  for (const auto& [node_id, count] : viewer_counts_) network_->dead_nodes.insert(node_id);
+  // Both members are replicas, so they keep answering as such: a join needs a quorum.
+  network_->filter = [&](const NodeId& /*source*/, const SendMessage& send) {
+    return !viewer_counts_.contains(send.destination) || send.message.delivery().to_origin();
+  };
   for (const NodeId& node_id : node_ids_) {
     if (!node_id.ends_with("-n5")) continue;
     const TimedResponse response = network_->join_channel(node_id);
     ASSERT_EQ(response.status, 200);
-    EXPECT_FALSE(network_->dead_nodes.contains(parse_hosts(response).first));
+    EXPECT_FALSE(viewer_counts_.contains(parse_hosts(response).first));
   }
 }
 

@@ -32,6 +32,66 @@ TEST(RelayTreeTest, SkipsSuppressedRelayUnlessItIsTheLastCandidate) {
   EXPECT_THAT(get_route(network, "c0-n2").relays, testing::ElementsAre("c0-n2", "c0-n0"));
 }
 
+// The default number of roots.
+TestNetwork create_flat_network(int cabinet_count, int nodes_per_cabinet) {
+  return {cabinet_count, nodes_per_cabinet, 1, {}, false, Settings().root_cabinet_count};
+}
+
+TEST(FlatTreeTest, BarrierOfAnEdgeInAnyOfSixtyCabinetsTakesOneRoundTripBetweenCabinets) {
+  TestNetwork network = create_flat_network(60, 3);
+  network.save_segments();
+  network.measure_delivery(network.get_node_ids());
+  network.run_for(1s);
+  for (int index = 0; index < 60; ++index) {
+    EXPECT_LE(network.get_playlist(fmt::format("c{}-n2", index)).latency, 14ms) << index;
+  }
+  EXPECT_LE(network.max_peer_count, 59U + 2 + 21);
+}
+
+TEST(FlatTreeTest, ReplicasShareThePushesAndReserveRoomForEveryRoot) {
+  TestNetwork network = create_flat_network(60, 2);
+  std::map<NodeId, int> push_counts;
+  std::map<NodeId, std::size_t> child_counts;
+  for (const NodeId& node_id : network.get_node_ids()) {
+    const std::vector<Source> sources = get_route(network, node_id).sources;
+    ++push_counts[sources.front().node_id];
+    for (const Source& source : sources) {
+      if (!source.is_guest && source.node_id != node_id) ++child_counts[source.node_id];
+    }
+  }
+  for (const auto& [node_id, count] : child_counts) {
+    EXPECT_LE(count, get_route(network, node_id).max_child_count) << node_id;
+    EXPECT_LE(push_counts[node_id], 25) << node_id;
+  }
+}
+
+TEST(FlatTreeTest, DeliversWithoutTimeoutWhenAFirstRelayOrAReplicaDies) {
+  for (const char* victim_id : {"c0-n0", "c1-n0", "c2-n0", "c7-n0"}) {
+    TestNetwork network = create_flat_network(20, 3);
+    std::vector<NodeId> node_ids = network.get_node_ids();
+    std::erase(node_ids, victim_id);
+    network.measure_delivery(node_ids);
+    const Sequence sequence = network.live_edge.next_sequence();
+    network.filter = [&](const NodeId& source, const SendMessage& /*send*/) {
+      return source != victim_id || network.live_edge.next_sequence() == sequence;
+    };
+    EXPECT_LT(network.measure_delivery(node_ids), 150ms) << victim_id;
+  }
+}
+
+TEST(FlatTreeTest, RootThatReachesNoReplicaUsesAnEarlierCabinet) {
+  TestNetwork network = create_flat_network(20, 1);
+  network.save_segments();
+  const std::vector<NodeId> node_ids = network.get_node_ids();
+  const NodeId root_id = *std::ranges::max_element(node_ids, {}, [&](const NodeId& node_id) {
+    return network.get_node(node_id).replica.active ? 0 : get_route(network, node_id).sources.size();
+  });
+  network.filter = [&](const NodeId& source, const SendMessage& send) {
+    return source != root_id || !network.get_node(send.destination).replica.active;
+  };
+  EXPECT_EQ(network.get_playlist(root_id).next_sequence, 1U);
+}
+
 TEST(RelayTreeTest, BoundsFanOutWithSixtyCabinets) {
   TestNetwork network(60, 1);
   std::map<NodeId, int> child_counts;
@@ -62,7 +122,7 @@ TEST(RelayTreeTest, ConnectsEveryCabinetWithoutTheZoneOfAllEightRoots) {
     const std::vector<Source> sources = get_route(network, node_id).sources;
     ASSERT_GE(sources.size(), 3U);
     if (sources.front().is_origin) {
-      ++root_count;
+      if (!network.get_node(node_id).replica.active) ++root_count;
     } else {
       EXPECT_TRUE(std::any_of(sources.begin(), sources.begin() + 3, [&](const Source& source) {
         return connected_ids.contains(source.node_id);
@@ -405,10 +465,12 @@ TEST(RelayTreeTest, FormsNoCycleWhenNodesConsiderEachOtherRelays) {
 }
 
 TEST(RelayTreeTest, RootsSecondRelayServesACabinetThatAloneKnowsTheFirstIsSuppressed) {
-  TestNetwork network(9, 2);
+  TestNetwork network(12, 2);
   network.save_segments();
-  const NodeId child_id = fmt::format(
-      "{}-n0", sort_cabinets(network.get_node("c0-n0").context.get_directory(), kChannelId).back());
+  const std::vector<NodeId> node_ids = network.get_node_ids();
+  const NodeId child_id = *std::ranges::find_if(node_ids, [&](const NodeId& node_id) {
+    return node_id.ends_with("-n0") && !get_route(network, node_id).sources.front().is_origin;
+  });
   const NodeId parent_id = get_route(network, child_id).sources.front().node_id;
   suppress_node(network, child_id, parent_id);
   const NodeId relay_id = TestNetwork::get_cabinet(parent_id) + "-n1";

@@ -90,10 +90,11 @@ void FakeReplica::commit_other(LogNumber number, const SegmentPointer& segment) 
 
 TestNetwork::TestNetwork(int cabinet_count, int nodes_per_cabinet, std::uint64_t seed,
                          const std::function<void(pb::NodeInfo&)>& configure_node,
-                         bool inlines_segments)
+                         bool inlines_segments, std::size_t root_cabinet_count)
     : config(create_config()), random_(seed) {
   for (int index = 0; index < cabinet_count * nodes_per_cabinet; ++index) {
     Settings settings;
+    settings.root_cabinet_count = root_cabinet_count;
     if (!inlines_segments) settings.max_inline_segment_bytes = 0;
     pb::NodeInfo& self = settings.self;
     self.set_cabinet(fmt::format("c{}", index / nodes_per_cabinet));

@@ -81,13 +81,15 @@ struct TimedResponse : ViewerResponse {
 class TestNetwork {
  public:
   static constexpr std::uint64_t kUplinkBps = 100'000'000;
+  // Below the default, so that a few cabinets fill every position of the tree.
+  static constexpr std::size_t kRootCabinetCount = 8;
   // May change the message. Returns false to drop it.
   using Filter = std::function<bool(const NodeId& source, SendMessage& send)>;
 
   // The short bodies stand for large segments, unless `inlines_segments` is true.
   TestNetwork(int cabinet_count, int nodes_per_cabinet, std::uint64_t seed = 1,
               const std::function<void(pb::NodeInfo&)>& configure_node = {},
-              bool inlines_segments = false);
+              bool inlines_segments = false, std::size_t root_cabinet_count = kRootCabinetCount);
 
   [[nodiscard]] static std::string get_cabinet(const NodeId& node_id);
   [[nodiscard]] static std::string create_body(Sequence sequence, std::string_view chunks = {});

@@ -38,7 +38,7 @@ struct Settings {
   std::uint64_t max_inline_segment_bytes = 16 << 10;
   // The shape of the relay tree, which all nodes must share. Only the simulator changes it, to get
   // every position and `busy` replies with few nodes.
-  std::size_t root_cabinet_count = 8;
+  std::size_t root_cabinet_count = 60;
   std::size_t max_channel_peer_count = 128;  // P28.
   std::uint64_t wal_file_bytes = 32 << 20;
   // The replicas' shares of the disk leave this much free. See log::DiskBudget.

@@ -270,9 +270,12 @@ bool DeliveryService::admit_request(const NodeId& source, const pb::ChannelConfi
   bool is_guest = request.to_substitute();
   if (request.has_admit_request()) {
     if (source == context_.get_node_id()) return true;
+    const Directory& directory = context_.get_directory();
     // A router is a relay, and computes no route for a channel that it only routes.
-    is_guest = request.admit_request().role() != pb::AdmitRequest::ROLE_ROUTER ||
-               !relays_serve_cabinet(context_.get_directory(), context_.get_settings().self);
+    is_guest = request.admit_request().role() == pb::AdmitRequest::ROLE_ROUTER
+                   ? !relays_serve_cabinet(directory, context_.get_settings().self)
+                   : !is_member(config.membership(), context_.get_node_id()) ||
+                         !has_root_slot(directory, config, context_.get_settings(), source);
   }
   if (is_guest ? peer_limiter_.admit_guest(config.id(), source,
                                            streams_.get_route(config).max_child_count)

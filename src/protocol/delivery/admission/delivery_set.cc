@@ -40,6 +40,9 @@ DeliverySet::DeliverySet(const Context& context, const pb::ChannelConfig& config
     }
     cabinets_.insert(position, {node.cabinet(), get_zone(node), node_ids.size(), {}});
   }
+  std::ranges::stable_partition(
+      std::span(cabinets_).first(region_cabinet_count_),
+      [&](const Cabinet& cabinet) { return has_replica(directory, config, cabinet.name); });
 }
 
 std::size_t DeliverySet::get_cabinet_count() const {
@@ -111,10 +114,10 @@ std::size_t DeliverySet::estimate_size(double own_viewer_count) const {
       static_cast<std::size_t>(std::ranges::find(node_ids, self.id()) - node_ids.begin());
   std::size_t size = (position + 1) * get_cabinet_count();
   if (position == 0) {
-    size = 1 + static_cast<std::size_t>(std::ranges::count_if(
-                   std::span(cabinets_).first(region_cabinet_count_), [&](const Cabinet& cabinet) {
-                     return precedes_cabinet(channel_id_, cabinet.name, self.cabinet());
-                   }));
+    const auto region = std::span(cabinets_).first(region_cabinet_count_);
+    const auto cabinet = std::ranges::find(region, self.cabinet(), &Cabinet::name);
+    // That of a drained cabinet is unknown.
+    size = cabinet == region.end() ? 0 : static_cast<std::size_t>(cabinet - region.begin()) + 1;
   }
   return std::clamp(size, get_min_size(), get_max_size());
 }
@@ -188,9 +191,9 @@ DeliverySet& DeliverySetCache::get_set(const pb::ChannelConfig& config) {
   const std::uint64_t change_count = context_.get_directory().get_node_change_count();
   if (std::exchange(node_change_count_, change_count) != change_count) entries_.clear();
   auto entry = entries_.find(config.id());
-  if (entry == entries_.end() || entry->second.slot != config.slot()) {
+  if (entry == entries_.end() || entry->second.config_version != config.version()) {
     entries_.erase(config.id());
-    entry = entries_.emplace(config.id(), Entry{{context_, config}, config.slot(), {}}).first;
+    entry = entries_.emplace(config.id(), Entry{{context_, config}, config.version(), {}}).first;
   }
   entry->second.use_time = context_.get_time();
   return entry->second.set;

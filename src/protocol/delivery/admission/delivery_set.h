@@ -10,9 +10,10 @@
 
 namespace vmesh::delivery {
 
-// The order in which nodes serve a channel's viewers, as this node sees it. A set of any size is a
-// prefix of the channel's tree within this node's region: the first relay of each cabinet, and then
-// further nodes of all cabinets alike. Valid until a node or the channel changes.
+// The order in which nodes serve a channel's viewers within this node's region, as this node sees
+// it: the first relay of each cabinet, and then further nodes of all cabinets alike. The replicas'
+// cabinets are first, since they need no relayed segment and one remote vote per barrier. The others
+// follow in the order of the channel's tree. Valid until a node or the channel changes.
 class DeliverySet {
  public:
   using Predicate = std::function<bool(const pb::NodeInfo&)>;
@@ -65,7 +66,7 @@ class DeliverySet {
 
   const Context& context_;
   ChannelId channel_id_;
-  std::vector<Cabinet> cabinets_;  // Those of the region, and then the others, in tree order.
+  std::vector<Cabinet> cabinets_;  // Those of the region, and then the others.
   std::size_t region_cabinet_count_ = 0;
   std::size_t max_node_count_ = 1;  // Of a cabinet of the region.
 };
@@ -82,7 +83,7 @@ class DeliverySetCache {
  private:
   struct Entry {
     DeliverySet set;
-    std::uint32_t slot = 0;
+    std::uint64_t config_version = 0;
     MonotonicTime use_time;
   };
 

@@ -6,6 +6,8 @@
 namespace vmesh::delivery {
 namespace {
 
+constexpr std::size_t kMaxEnvelopeSize = 128;  // What a pb::Message adds to its body.
+
 // A reply to a barrier or an admission request completes work that has begun, like a push.
 MessageClass get_message_class(const pb::DeliveryMessage& body) {
   if (body.has_barrier_request()) return MessageClass::kBarrier;
@@ -25,6 +27,16 @@ bool is_ahead(const pb::DeliveryMessage& body) {
          body.notice().is_redundant();
 }
 
+Lane select_lane(const pb::DeliveryMessage& body) {
+  if (body.has_push() || body.has_chunk_push() || body.fetch_reply().has_segment()) {
+    return Lane::kBulk;
+  }
+  // Its acknowledgement would be the only packet in the other direction, and a repair too late.
+  const bool is_expendable = body.notice().is_redundant() && body.notice().connected() &&
+                             body.ByteSizeLong() + kMaxEnvelopeSize <= kMaxDatagramMessageSize;
+  return is_expendable ? Lane::kDatagram : Lane::kStream;
+}
+
 }  // namespace
 
 Duration get_reply_timeout(const LinkEstimate& link) {
@@ -33,9 +45,7 @@ Duration get_reply_timeout(const LinkEstimate& link) {
 
 void send_message(Context& context, const NodeId& destination, LogId log_id,
                   pb::DeliveryMessage body, Payload payload) {
-  const Lane lane = body.has_push() || body.has_chunk_push() || body.fetch_reply().has_segment()
-                        ? Lane::kBulk
-                        : Lane::kStream;
+  const Lane lane = select_lane(body);
   const Urgency urgency = is_ahead(body) ? Urgency::kAhead : Urgency::kAwaited;
   const MessageClass message_class = get_message_class(body);
   pb::Message message = context.create_message(log_id);

@@ -16,7 +16,7 @@ constexpr Duration kMaxPacingInterval = 400ms;
 // Polling viewers get the pacing interval for about a second, and then this rate.
 constexpr double kBarrierBurstCount = 50;
 constexpr double kViewerBarriersPerSecond = 10;
-constexpr double kPeerBarriersPerSecond = 25;  // Likewise, for those of peers.
+constexpr double kPeerBarriersPerSecond = 16;  // Likewise, for those of peers.
 // Routine polls arrive in batches, from several threads.
 constexpr Duration kGatherDelay = 2ms;
 constexpr Duration kGatherSlack = 1ms;

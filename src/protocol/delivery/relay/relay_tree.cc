@@ -16,6 +16,8 @@ namespace {
 constexpr std::size_t kRelayCount = 2;
 constexpr std::size_t kFanOut = 8;
 constexpr std::size_t kSubstituteCount = 4;
+// Up to this many cabinets, the replicas have room for the second relays too.
+constexpr std::size_t kMaxSmallCabinetCount = 8;
 // The relays serve this many edges of their cabinet, which serve the others.
 constexpr std::size_t kInnerEdgeCount = 48;
 // A first relay is the first parent of kFanOut first relays, and the second parent of as many
@@ -56,11 +58,47 @@ class CabinetOrder {
 
   [[nodiscard]] int get_own_level() const { return get_level(own_index_); }
 
+  [[nodiscard]] bool is_small() const {
+    return ranks_.size() <= std::min(kMaxSmallCabinetCount, root_count_);
+  }
+
+  // Returns how many relays may ask a replica.
+  [[nodiscard]] std::size_t count_root_relays() const {
+    return std::min(ranks_.size(), root_count_ + get_members(config_.membership()).size()) +
+           (is_small() ? ranks_.size() : std::min(count_parents(), root_count_));
+  }
+
+  [[nodiscard]] bool has_child_cabinets() const { return own_index_ < count_parents(); }
+
+  // Returns another stable cabinet with a replica. The cabinets spread evenly over those.
+  [[nodiscard]] std::optional<std::size_t> select_replica_cabinet() const {
+    std::vector<std::size_t> indexes;
+    for (std::size_t index = 0; index < ranks_.size(); ++index) {
+      if (ranks_[index].second != self_.cabinet() &&
+          has_replica(directory_, config_, ranks_[index].second)) {
+        indexes.push_back(index);
+      }
+    }
+    if (indexes.empty()) return std::nullopt;
+    const std::size_t preferred_index = indexes[own_index_ % indexes.size()];
+    if (is_stable(preferred_index)) return preferred_index;
+    const std::size_t round = own_index_ / indexes.size();
+    std::erase_if(indexes, [&](std::size_t index) { return !is_stable(index); });
+    return indexes.empty() ? std::nullopt : std::optional(indexes[round % indexes.size()]);
+  }
+
+  // Returns the substitutes of a root's first relay, for when it reaches no replica.
+  [[nodiscard]] std::vector<std::size_t> select_root_substitutes() const {
+    std::vector<std::size_t> indexes;
+    if (!is_small()) add_substitutes(self_.cabinet(), own_index_, kSubstituteCount, indexes);
+    return indexes;
+  }
+
   // Returns the two parents of this node's cabinet, and then its substitutes. Returns none for a
   // root, which a cabinet also becomes if fewer than two earlier ones are left, or if those are all
   // in one other zone. One of the first three thus survives the loss of any other zone.
   [[nodiscard]] std::vector<std::size_t> select_parents() const {
-    if (own_index_ < root_count_) return {};
+    if (own_index_ < root_count_ || has_replica(directory_, config_, self_.cabinet())) return {};
     const std::size_t first_index = get_first_parent_index(own_index_);
     std::vector<std::size_t> indexes;
     for (const std::size_t index : {first_index, first_index + 1}) {
@@ -99,12 +137,18 @@ class CabinetOrder {
   }
 
   [[nodiscard]] Source create_source(std::size_t index, Source::Role role) const {
-    return {select_relays(directory_, config_, std::string(ranks_[index].second)).front(), role};
+    return {.node_id = select_relays(directory_, config_, std::string(ranks_[index].second)).front(),
+            .role = role,
+            .is_guest = role == Source::Role::kSubstitute};
   }
 
  private:
   [[nodiscard]] std::size_t get_first_parent_index(std::size_t index) const {
     return (index - root_count_) / kFanOut;
+  }
+
+  [[nodiscard]] std::size_t count_parents() const {
+    return ranks_.size() > root_count_ ? get_first_parent_index(ranks_.size() - 1) + kRelayCount : 0;
   }
 
   [[nodiscard]] int get_level(std::size_t index) const {
@@ -204,6 +248,23 @@ std::vector<std::string_view> sort_cabinets(const Directory& directory, ChannelI
   return names;
 }
 
+bool has_replica(const Directory& directory, const pb::ChannelConfig& config,
+                 std::string_view cabinet) {
+  return std::ranges::any_of(get_members(config.membership()), [&](const NodeId& node_id) {
+    const pb::NodeInfo* node = directory.find_node(node_id);
+    return node != nullptr && node->cabinet() == cabinet;
+  });
+}
+
+bool has_root_slot(const Directory& directory, const pb::ChannelConfig& config,
+                   const Settings& settings, const NodeId& node_id) {
+  const pb::NodeInfo* node = directory.find_node(node_id);
+  if (node == nullptr || node->slot() != config.slot()) return false;
+  if (directory.get_cabinets().size() <= settings.root_cabinet_count) return true;
+  return get_cabinet_rank(config.id(), node->cabinet()) <
+         rank_cabinets(directory, config.id())[settings.root_cabinet_count];
+}
+
 std::vector<NodeId> sort_nodes(const Directory& directory, const pb::ChannelConfig& config,
                                const std::string& cabinet, std::size_t count) {
   const auto entry = directory.get_cabinets().find(cabinet);
@@ -251,7 +312,7 @@ Route compute_route(const Directory& directory, const pb::ChannelConfig& config,
   std::vector<std::size_t> parents = cabinets.select_parents();
   route.depth = parents.empty() ? 0 : cabinets.get_own_level();
   if (contains_node(list_assigned_nodes(config.membership()), self.id())) {
-    route.max_child_count = kRelayCount * settings.root_cabinet_count;
+    route.max_child_count = cabinets.count_root_relays();
   }
   const auto own_cabinet = directory.get_cabinets().find(self.cabinet());
   const std::size_t edge_count =
@@ -262,8 +323,14 @@ Route compute_route(const Directory& directory, const pb::ChannelConfig& config,
   // A node that the directory lacks relays for itself, unless its cabinet has two others.
   if (route.relays.empty() || route.relays.front() == self.id()) {
     route.tier = pb::DeliveryMessage::TIER_FIRST_RELAY;
-    route.max_child_count += 1 + edge_count + kMaxChildCabinetRelayCount;
-    if (parents.empty()) add_replicas(directory, config, self.cabinet(), route.sources);
+    route.max_child_count += 1 + edge_count;
+    if (cabinets.has_child_cabinets()) route.max_child_count += kMaxChildCabinetRelayCount;
+    if (parents.empty()) {
+      add_replicas(directory, config, self.cabinet(), route.sources);
+      for (const std::size_t index : cabinets.select_root_substitutes()) {
+        route.sources.push_back(cabinets.create_source(index, Source::Role::kSubstitute));
+      }
+    }
     for (const std::size_t index : parents) {
       route.sources.push_back(cabinets.create_source(index, route.sources.size() < kRelayCount
                                                                 ? Source::Role::kRegular
@@ -277,12 +344,17 @@ Route compute_route(const Directory& directory, const pb::ChannelConfig& config,
     route.tier = pb::DeliveryMessage::TIER_SECOND_RELAY;
     route.max_child_count += edge_count;
     route.sources.push_back({.node_id = route.relays.front(), .is_local = true});
-    if (parents.empty()) {
+    // A replica's cabinet has the first viewers, so it carries the channel anyway.
+    const std::optional<std::size_t> index =
+        parents.empty() ? cabinets.select_replica_cabinet() : parents[1];
+    // A child cabinet may already take this node for the first relay, which needs the replicas.
+    if (!index || cabinets.is_small() || (parents.empty() && cabinets.has_child_cabinets())) {
       add_replicas(directory, config, self.cabinet(), route.sources);
       return route;
     }
-    route.sources.push_back(cabinets.create_source(parents[1], Source::Role::kRegular));
-    indexes.push_back(parents[1]);
+    route.sources.push_back(cabinets.create_source(*index, Source::Role::kRegular));
+    route.sources.back().is_guest = parents.empty();
+    indexes.push_back(*index);
   } else {
     add_edge_sources(directory, config, self, route);
   }

@@ -25,6 +25,7 @@ struct Source {
   Role role = Role::kRegular;
   bool is_origin = false;  // Addressed as a replica, not as a relay.
   bool is_local = false;   // In this node's cabinet.
+  bool is_guest = false;   // It reserves no room for this node, like every substitute.
 };
 
 // One node's position in a channel's relay tree.
@@ -44,6 +45,14 @@ struct Route {
 // Returns every cabinet, in the order of the channel's tree.
 [[nodiscard]] std::vector<std::string_view> sort_cabinets(const Directory& directory,
                                                           ChannelId channel_id);
+
+// True if a member of config.membership is in `cabinet`.
+[[nodiscard]] bool has_replica(const Directory& directory, const pb::ChannelConfig& config,
+                               std::string_view cabinet);
+
+// True if `node_id` has the channel's slot in a root cabinet. Each replica reserves room for it.
+[[nodiscard]] bool has_root_slot(const Directory& directory, const pb::ChannelConfig& config,
+                                 const Settings& settings, const NodeId& node_id);
 
 // Returns up to `count` nodes of `cabinet`: the relays, then the edges, then those not available.
 [[nodiscard]] std::vector<NodeId> sort_nodes(const Directory& directory,

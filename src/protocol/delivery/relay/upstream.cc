@@ -219,7 +219,7 @@ void Upstream::send_barrier(const Link& link, pb::BarrierRequest request) {
 
 void Upstream::send_request(const Link& link, LogNumber number, pb::DeliveryMessage request) {
   request.set_to_origin(link.source.is_origin);
-  request.set_to_substitute(has_role(link, Source::Role::kSubstitute));
+  request.set_to_substitute(link.source.is_guest);
   request.set_sender_tier(has_role(link, Source::Role::kFeeder) ? pb::DeliveryMessage::TIER_LEAF
                                                                 : tier_);
   send_message(context_, link.source.node_id, {channel_id_, number}, std::move(request));
