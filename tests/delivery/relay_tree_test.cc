@@ -84,7 +84,8 @@ TEST(FlatTreeTest, RootThatReachesNoReplicaUsesAnEarlierCabinet) {
   network.save_segments();
   const std::vector<NodeId> node_ids = network.get_node_ids();
   const NodeId root_id = *std::ranges::max_element(node_ids, {}, [&](const NodeId& node_id) {
-    return network.get_node(node_id).replica.active ? 0 : get_route(network, node_id).sources.size();
+    return network.get_node(node_id).replica.active ? 0
+                                                    : get_route(network, node_id).sources.size();
   });
   network.filter = [&](const NodeId& source, const SendMessage& send) {
     return source != root_id || !network.get_node(send.destination).replica.active;

@@ -75,16 +75,16 @@ TEST_F(RequestCoalescerTest, IssuesThePollsOfPlayingViewersTogetherOncePerInterv
   submit_poll("/live/b/360p/playlist.m3u8", 3);
   submit_poll(kPlaylist, 4);
   EXPECT_THAT(coalescer_.take_requests(), IsEmpty());
-  EXPECT_EQ(coalescer_.get_next_deadline(), now_ + 100ms);
+  EXPECT_EQ(coalescer_.get_next_deadline(), now_ + 175ms);
 
-  coalescer_.expire_waiters(now_ += 100ms);
+  coalescer_.expire_waiters(now_ += 175ms);
   const std::vector<ViewerRequest> requests = coalescer_.take_requests();
   ASSERT_EQ(requests.size(), 2);
   submit_poll(kPlaylist, 5);
   EXPECT_THAT(send_response(first_id, 200), ElementsAre(Pair(1, 200)));
   EXPECT_THAT(send_response(requests[0].request_id, 200), ElementsAre(Pair(2, 200), Pair(4, 200)));
   EXPECT_THAT(send_response(requests[1].request_id, 200), ElementsAre(Pair(3, 200)));
-  coalescer_.expire_waiters(now_ += 125ms);
+  coalescer_.expire_waiters(now_ += 200ms);
   EXPECT_THAT(send_response(take_only_request(), 200), ElementsAre(Pair(5, 200)));
   EXPECT_EQ(coalescer_.get_next_deadline(), MonotonicTime::max());
 }
@@ -104,6 +104,34 @@ TEST_F(RequestCoalescerTest, ReportsSharedSegmentRequestsWithNextCoreRequest) {
   EXPECT_EQ(coalescer_.take_requests().at(0).request_count, 1);
   submit_request("/live/a/720p/6.seg");
   EXPECT_EQ(coalescer_.take_requests().at(0).request_count, 3);
+}
+
+TEST_F(RequestCoalescerTest, AnswersTheLastSegmentOfAPlaylistAndReportsThatWithTheNextReload) {
+  const auto answer_playlist = [&](RequestId request_id) {
+    coalescer_.handle_response(
+        {.request_id = request_id,
+         .status = 200,
+         .next_sequence = 6,
+         .last_segment = ListedSegment{std::make_shared<const std::string>("five"), "05"}},
+        now_);
+  };
+  submit_request(kPlaylist);
+  answer_playlist(take_only_request());
+  const ResponsePointer segment = coalescer_.submit_request(parse_resource(kSegment), 0, now_);
+  ASSERT_NE(segment, nullptr);
+  EXPECT_EQ(*segment->body, "five");
+  EXPECT_EQ(segment->etag, "\"05\"");
+  EXPECT_EQ(submit_request(kSegment), 200);
+  submit_request(kPlaylist);
+  const ViewerRequest reload = coalescer_.take_requests().at(0);
+  EXPECT_EQ(reload.segment_request_count, 2);
+  for (const char* other : {"/live/a/720p/5.m4s", "/live/a/720p/4.seg", "/live/a/480p/5.seg"}) {
+    EXPECT_EQ(submit_request(other), 0) << other;
+  }
+
+  coalescer_.set_generation(1);
+  answer_playlist(reload.request_id);
+  EXPECT_EQ(submit_request(kSegment), 0);
 }
 
 TEST_F(RequestCoalescerTest, NewGenerationSharesNoEarlierResponse) {

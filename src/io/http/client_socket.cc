@@ -22,6 +22,11 @@ std::size_t query_unacknowledged_size(int descriptor) {
   return size;
 }
 
+void delay_acknowledgements(int descriptor) {
+  const int is_quick = 0;
+  setsockopt(descriptor, IPPROTO_TCP, TCP_QUICKACK, &is_quick, sizeof is_quick);
+}
+
 void ClientSocket::handle_events(std::uint32_t epoll_events) {
   if ((epoll_events & EPOLLIN) != 0) readable_ = true;
   if ((epoll_events & EPOLLOUT) != 0) writable_ = true;

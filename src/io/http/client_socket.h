@@ -14,6 +14,10 @@ namespace vmesh::http {
 // The bytes that were written to a TCP socket, and that its peer has not yet acknowledged.
 [[nodiscard]] std::size_t query_unacknowledged_size(int descriptor);
 
+// Makes the acknowledgement of the next request wait for its response, for up to 40 ms. Linux
+// leaves that mode whenever a response takes longer.
+void delay_acknowledgements(int descriptor);
+
 // A non-blocking viewer socket under edge-triggered epoll. It remembers readiness, so it makes no
 // system call that is known to fail with EAGAIN. All I/O with viewers goes through this class.
 class ClientSocket {

@@ -11,7 +11,7 @@ constexpr Duration kMinExpiryInterval = 100ms;
 // How long the late waiters of a blocking reload collect before they get their own core request.
 constexpr Duration kReloadBatchInterval = 100ms;
 // Longer than the interval of the core's barriers for steady polling, so that polls wait only once.
-constexpr Duration kPollBatchInterval = 125ms;
+constexpr Duration kPollBatchInterval = 200ms;
 
 // The response to a join or a steering request is a decision for one viewer.
 bool is_shareable(Kind kind) { return kind != Kind::kJoin && kind != Kind::kSteering; }
@@ -120,6 +120,7 @@ void RequestCoalescer::handle_response(const ViewerResponse& response, Monotonic
   if (is_current && rendered->status == 200 && is_immutable(resource.kind)) {
     store_cached(resource, rendered, now);
   }
+  if (is_current && rendered->status == 200) store_last_segment(pending.request, response, now);
   deliver_response(rendered, std::move(pending.waiters));
   if (pending.late_waiters.empty()) return;
   const Duration wait_duration = now - pending.start_time;
@@ -238,17 +239,36 @@ void RequestCoalescer::store_cached(const Resource& resource, ResponsePointer re
   cache_.emplace(key, CacheEntry{std::move(response), now + options_.cache_duration});
 }
 
-std::uint32_t& RequestCoalescer::get_request_count(Resource resource) {
+void RequestCoalescer::store_last_segment(const ViewerRequest& playlist_request,
+                                          const ViewerResponse& playlist, MonotonicTime now) {
+  if (!playlist.last_segment) return;
+  const ListedSegment& segment = *playlist.last_segment;
+  const ViewerRequest request{.kind = Kind::kSegment,
+                              .channel = playlist_request.channel,
+                              .rendition = playlist_request.rendition,
+                              .sequence = playlist.next_sequence - 1,
+                              .fragmented_mp4 = segment.fragmented_mp4,
+                              .is_authorized = playlist_request.is_authorized};
+  const ViewerResponse response{.status = 200,
+                                .body = segment.body,
+                                .etag = segment.etag,
+                                .policy = playlist.policy,
+                                .priority_rank = segment.priority_rank};
+  const Resource resource = get_resource(request);
+  store_cached(resource, render_response(request, response, get_content_kind(resource)), now);
+}
+
+std::uint32_t& RequestCoalescer::get_request_count(const Resource& resource) {
   if (request_counts_.size() >= options_.max_cache_count) request_counts_.clear();
-  resource.sequence.reset();
-  resource.part_index.reset();
-  return request_counts_[format_key(resource)];
+  return request_counts_[format_key(
+      {.kind = Kind::kSegment, .channel = resource.channel, .rendition = resource.rendition})];
 }
 
 RequestCoalescer::PendingRequest& RequestCoalescer::add_pending(ViewerRequest request,
                                                                 MonotonicTime now) {
-  if (request.kind == Kind::kSegment) {
-    request.request_count = std::exchange(get_request_count(get_resource(request)), 0);
+  if (request.kind == Kind::kSegment || request.kind == Kind::kPlaylist) {
+    (request.kind == Kind::kSegment ? request.request_count : request.segment_request_count) =
+        std::exchange(get_request_count(get_resource(request)), 0);
   }
   request.request_id = next_request_id_;
   next_request_id_ += options_.request_id_stride;

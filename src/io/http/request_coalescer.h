@@ -35,7 +35,8 @@ struct CoalescerOptions {
 //
 // The late waiters of a blocking reload get the next core request within 100 ms, so that their read
 // barrier completes while they wait for the segment. The polls of playing viewers are never late:
-// those of all resources are issued together, at most once in each 125 ms.
+// those of all resources are issued together, at most once in each 200 ms. A playlist brings
+// its last segment into the cache.
 //
 // A 503 may be a timeout. A late waiter gets it only once it has waited as long as the core
 // request.
@@ -100,8 +101,10 @@ class RequestCoalescer {
 
   [[nodiscard]] ResponsePointer find_cached(const Resource& resource, MonotonicTime now);
   void store_cached(const Resource& resource, ResponsePointer response, MonotonicTime now);
+  void store_last_segment(const ViewerRequest& playlist_request, const ViewerResponse& playlist,
+                          MonotonicTime now);
   // Returns the segment requests for the rendition of `resource` that the core has not heard of.
-  std::uint32_t& get_request_count(Resource resource);
+  std::uint32_t& get_request_count(const Resource& resource);
   void batch_late_reloads(MonotonicTime now);
   void release_polls(MonotonicTime now);
   PendingRequest& add_pending(ViewerRequest request, MonotonicTime now);

@@ -61,6 +61,8 @@ struct ViewerRequest {
   // The server has accepted the viewer's token or session. See delivery/access/access_gate.h.
   bool is_authorized = false;
   bool is_playing = false;  // kPlaylist: every viewer that waits has already requested a segment.
+  // kPlaylist: the rendition's segment requests that the server has shared since its last report.
+  std::uint32_t segment_request_count = 0;
 };
 
 // The parts at the end of a media playlist. The defaults, for one without parts, ignore _HLS_part.
@@ -80,6 +82,14 @@ struct PartCounts {
          MediaId(next_sequence, counts.open_segment);
 }
 
+// What a request for the last segment of a media playlist would get.
+struct ListedSegment {
+  std::shared_ptr<const std::string> body;
+  std::string etag;
+  bool fragmented_mp4 = false;
+  int priority_rank = 0;
+};
+
 struct ViewerResponse {
   RequestId request_id = 0;
   int status = 0;  // HTTP status code. The body of an error is JSON {"code", "message"}.
@@ -93,6 +103,8 @@ struct ViewerResponse {
   // Unless it is null, only a viewer that it admits may get this response.
   std::shared_ptr<const delivery::AccessPolicy> policy;
   int priority_rank = 0;  // Segments only: that of the channel. A higher one is sent first.
+  // Media playlists only: segment next_sequence - 1, if the node has it. It has the same `policy`.
+  std::optional<ListedSegment> last_segment;
 };
 
 }  // namespace vmesh

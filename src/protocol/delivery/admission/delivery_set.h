@@ -12,8 +12,8 @@ namespace vmesh::delivery {
 
 // The order in which nodes serve a channel's viewers within this node's region, as this node sees
 // it: the first relay of each cabinet, and then further nodes of all cabinets alike. The replicas'
-// cabinets are first, since they need no relayed segment and one remote vote per barrier. The others
-// follow in the order of the channel's tree. Valid until a node or the channel changes.
+// cabinets are first, since they need no relayed segment and one remote vote per barrier. The
+// others follow in the order of the channel's tree. Valid until a node or the channel changes.
 class DeliverySet {
  public:
   using Predicate = std::function<bool(const pb::NodeInfo&)>;

@@ -137,9 +137,10 @@ class CabinetOrder {
   }
 
   [[nodiscard]] Source create_source(std::size_t index, Source::Role role) const {
-    return {.node_id = select_relays(directory_, config_, std::string(ranks_[index].second)).front(),
-            .role = role,
-            .is_guest = role == Source::Role::kSubstitute};
+    return {
+        .node_id = select_relays(directory_, config_, std::string(ranks_[index].second)).front(),
+        .role = role,
+        .is_guest = role == Source::Role::kSubstitute};
   }
 
  private:
@@ -148,7 +149,8 @@ class CabinetOrder {
   }
 
   [[nodiscard]] std::size_t count_parents() const {
-    return ranks_.size() > root_count_ ? get_first_parent_index(ranks_.size() - 1) + kRelayCount : 0;
+    return ranks_.size() > root_count_ ? get_first_parent_index(ranks_.size() - 1) + kRelayCount
+                                       : 0;
   }
 
   [[nodiscard]] int get_level(std::size_t index) const {

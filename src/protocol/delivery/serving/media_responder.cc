@@ -88,6 +88,23 @@ ViewerResponse create_segment_response(const ViewerRequest& request, std::uint32
   return create_body_response(request, body);
 }
 
+// The viewer requests it next, which its server thread then answers alone. After a merge, the name
+// of a segment takes decide_segment to resolve.
+void attach_last_segment(Stream& stream, const pb::ChannelConfig& config, std::uint32_t generation,
+                         ViewerResponse& playlist) {
+  if (!config.merges().empty() || is_merge_archive(config) ||
+      playlist.next_sequence <= get_first_sequence(config)) {
+    return;
+  }
+  const SegmentPointer segment = stream.find_segment(Sequence{playlist.next_sequence - 1});
+  if (!segment || segment->info().generation() != generation) return;
+  require_policy(playlist, segment->info().policy_version());
+  playlist.last_segment = {.body = {segment, &segment->body()},
+                           .etag = encode_hex(segment->info().digest()),
+                           .fragmented_mp4 = config.codec() == pb::CODEC_H264,
+                           .priority_rank = get_priority_rank(config.priority())};
+}
+
 bool lists_parts(const ViewerRequest& request, const pb::ChannelConfig& config) {
   return config.low_latency() && !request.omits_parts && !request.rewind;
 }
@@ -196,9 +213,12 @@ void MediaResponder::handle_request(const ViewerRequest& request, const pb::Chan
     stream.demand_notices();
   } else if (follows_live_edge && name.generation != kUnknownGeneration) {
     stream.demand_segments();
-    if (request.kind == ViewerRequest::Kind::kSegment) {
-      stream.count_segment_requests(request.request_count);
-      overload_.record_segment_requests(config, name.number, request.request_count);
+    const std::uint32_t count = request.kind == ViewerRequest::Kind::kSegment
+                                    ? request.request_count
+                                    : request.segment_request_count;
+    if (count > 0) {
+      stream.count_segment_requests(count);
+      overload_.record_segment_requests(config, name.number, count);
     }
   } else {
     stream.demand_notices();
@@ -434,6 +454,7 @@ MediaResponder::Decision MediaResponder::decide_playlist(HeldRequest& held, Stre
   }
   ViewerResponse response = create_text_response(request, std::move(text));
   response.next_sequence = next_sequence;
+  if (!has_parts) attach_last_segment(stream, config, held.generation, response);
   return response;
 }
 
