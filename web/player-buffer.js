@@ -14,7 +14,7 @@ const DECODER_LOOKAHEAD_S = 0.5;
 // and by more above `far`. Beyond `live`, playback skips ahead, unless the viewer chose to be behind.
 function getDistances(hls) {
   if (!hls.lowLatencyMode)
-    return { empty: 0.5, resume: 5, low: 5.5, target: 7, high: 14, far: 14, live: 14 };
+    return { empty: 0.5, resume: 5, low: 6.5, target: 7, high: 14, far: 14, live: 14 };
   const target = hls.targetLatency;
   return {
     empty: 0.25,
