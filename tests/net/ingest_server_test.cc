@@ -149,6 +149,20 @@ TEST_F(IngestServerTest, HoldsMessagesOfSameReadWhilePaused) {
   EXPECT_EQ(pop_message().body, "second");
 }
 
+TEST_F(IngestServerTest, DefersReplyAfterABacklogAlthoughTheSocketIsEmpty) {
+  TcpClient client(start_server({.defers_replies = true}));
+  client.send_bytes(encode_ingest_message(ingest::kHello, "pause"));
+  const ConnectionId id = pop_message().connection_id;
+  client.send_bytes(encode_ingest_message(ingest::kFrame, std::string(20'000, 'x')));
+  EXPECT_FALSE(inputs_.wait_for_value(50ms));
+  const MonotonicTime resume_time = MonotonicClock::now();
+  execute_effect(PauseIngest{id, false});
+  EXPECT_EQ(pop_message().type, ingest::kFrame);
+  execute_effect(SendIngest{id, ingest::kAck, "12345678"});
+  EXPECT_EQ(client.read_bytes(13), encode_ingest_message(ingest::kAck, "12345678"));
+  EXPECT_GE(MonotonicClock::now() - resume_time, 2s);
+}
+
 TEST_F(IngestServerTest, ClosesConnectionWhoseClientDoesNotRead) {
   TcpClient client(start_server());
   const ConnectionId id = send_hello(client);

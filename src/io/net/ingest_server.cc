@@ -28,14 +28,22 @@ constexpr std::size_t kMaxClosingCount = 64;
 // After these times, a connection yields to the next one, and a queue to the thread's other work.
 constexpr Duration kConnectionTimeSlice = 1ms;
 constexpr Duration kQueueTimeSlice = 2ms;
+// A client that has this much unread input at the end of a pause may have more in its send buffer.
+// For kBacklogTimeout, which covers a session's read-ahead, an empty socket does not disprove that.
+constexpr std::size_t kMinBacklogSize = std::size_t{16} << 10;
+constexpr Duration kBacklogTimeout = 2s;
 
 struct Connection {
   Connection(ConnectionId connection_id, tcp::socket accepted_socket)
-      : id(connection_id), socket(std::move(accepted_socket)), timer(socket.get_executor()) {}
+      : id(connection_id),
+        socket(std::move(accepted_socket)),
+        timer(socket.get_executor()),
+        backlog_timer(socket.get_executor()) {}
 
   ConnectionId id;
   tcp::socket socket;
   asio::steady_timer timer;
+  asio::steady_timer backlog_timer;       // Replies are deferred until its expiry.
   std::optional<MonotonicTime> deadline;  // For the first message, or for closing.
   std::unique_ptr<IngestTranslator> translator;
   std::string unparsed_input;      // The rest of the last read.
@@ -49,6 +57,7 @@ struct Connection {
   bool queued = false;
   bool awaiting_read = false;
   bool awaiting_write = false;
+  bool awaiting_backlog_timer = false;
 };
 
 }  // namespace
@@ -84,7 +93,11 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
   void execute(const PauseIngest& effect) {
     if (Connection* connection = find_open_connection(effect.connection_id)) {
       const bool was_paused = std::exchange(connection->paused, effect.paused);
-      if (was_paused && !effect.paused) schedule_service(*connection);
+      if (!was_paused || effect.paused) return;
+      error_code error;
+      if (options_.defers_replies && connection->socket.available(error) >= kMinBacklogSize)
+        connection->backlog_timer.expires_after(kBacklogTimeout);
+      schedule_service(*connection);
     }
   }
 
@@ -302,16 +315,30 @@ class IngestServer::Implementation : public std::enable_shared_from_this<Impleme
     if (!connection.closing) connection.unparsed_input = input;
   }
 
+  // Returns true if `output` must wait. The connection is then serviced again.
+  bool try_defer_output(Connection& connection) {
+    if (!options_.defers_replies || !connection.announced || connection.closing ||
+        connection.output.size() > options_.max_write_queue_size) {
+      return false;
+    }
+    error_code error;
+    if ((connection.has_pending_input && !connection.paused) ||
+        connection.socket.available(error) > 0) {
+      return true;
+    }
+    if (MonotonicClock::now() >= connection.backlog_timer.expiry()) return false;
+    if (!std::exchange(connection.awaiting_backlog_timer, true)) {
+      connection.backlog_timer.async_wait(
+          create_handler(connection.id, &Connection::awaiting_backlog_timer));
+    }
+    return true;
+  }
+
   void write_output(Connection& connection) {
     if (frozen_ || connection.finished) return;
     error_code error;
     if (!connection.output.empty()) {
-      if (options_.defers_replies && connection.announced && !connection.closing &&
-          connection.output.size() <= options_.max_write_queue_size &&
-          ((connection.has_pending_input && !connection.paused) ||
-           connection.socket.available(error) > 0)) {
-        return;
-      }
+      if (try_defer_output(connection)) return;
       connection.output.erase(0,
                               connection.socket.write_some(asio::buffer(connection.output), error));
     }

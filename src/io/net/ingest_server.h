@@ -23,8 +23,9 @@ struct IngestServerOptions {
   std::size_t max_write_queue_size = std::size_t{64} << 10;  // Bytes. More closes the connection.
   Duration hello_timeout = 5s;
   Duration close_timeout = 1s;  // How long a closing connection waits for the client to close.
-  // Replies wait until the client's input has been read. A client that has already closed answers
-  // them with a reset, which discards the part of its stream that pacing has held back.
+  // Replies wait until the client's input has been read, and for 2 s after a pause that left a
+  // backlog. A client that has already closed answers them with a reset, which discards the part of
+  // its stream that pacing has held back.
   bool defers_replies = false;
   ConnectionId first_connection_id = 1;
   std::function<std::unique_ptr<IngestTranslator>()> create_translator = [] {
