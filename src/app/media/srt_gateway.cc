@@ -154,9 +154,7 @@ class Publisher {
       config_.input = &input;
       config_.is_input_interrupted = [this] { return is_interrupted_.load(); };
       config_.is_sender_gone = [this] { return is_caller_gone(); };
-      config_.is_buffer_filling = [this] {
-        return get_buffered_packet_count() > kReceivePacketCount / 2;
-      };
+      config_.is_buffer_filling = [this] { return is_buffer_filling(); };
       for (const auto& publisher : earlier_publishers) wait_for_closed_publisher(publisher);
       client::publish_session(config_);
     } catch (const Error& error) {
@@ -227,6 +225,16 @@ class Publisher {
     if (get_buffered_packet_count() == 0) return false;
     std::this_thread::sleep_for(2ms);
     return true;
+  }
+
+  // True if the packets that are due take half of the space that the latency leaves. The buffer of
+  // a closed connection has no statistics, and no longer grows.
+  [[nodiscard]] bool is_buffer_filling() const {
+    SRT_TRACEBSTATS statistics{};
+    if (srt_bistats(socket_, &statistics, /*clear=*/0, /*instantaneous=*/1) != 0) return false;
+    const std::int64_t due_ms = statistics.msRcvBuf - statistics.msRcvTsbPdDelay;
+    return due_ms > 0 && statistics.pktRcvBuf * due_ms / statistics.msRcvBuf >
+                             kReceivePacketCount - statistics.pktRcvBuf;
   }
 
   [[nodiscard]] int get_buffered_packet_count() const {
