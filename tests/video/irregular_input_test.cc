@@ -528,6 +528,22 @@ TEST_F(IrregularInputTest, AudioFormatThatChangesAtASpliceWithoutAJumpChangesAtI
   expect_playable(segments);
 }
 
+TEST_F(IrregularInputTest, AudioFormatThatChangesAtAnOverlappingSpliceChangesAtItsKeyframe) {
+  const std::string input = create_video_input(2) + create_audio_input(2) + "-g 30 -sc_threshold 0";
+  encode_input(input + " -output_ts_offset 1");
+  for (const int overlap_ms : {45, 67, 100, 150, 240}) {
+    SCOPED_TRACE(fmt::format("overlap_ms={}", overlap_ms));
+    encode_input(fmt::format("{} -output_ts_offset {}ms -ac 6", input, 3000 - overlap_ms),
+                 "surround.ts");
+    Pipeline channel;
+    channel.publish_session(demux_file("in.ts surround.ts"));
+    const Segments segments = channel.encode_rendition(kSource);
+    EXPECT_EQ(segments.size(), 2);
+    for (const Segment& segment : segments) EXPECT_EQ(segment.media.video_frame_count(), 30);
+    expect_playable(segments);
+  }
+}
+
 TEST_F(IrregularInputTest, LowFrameRateWithBFramesIsCutAtItsKeyframes) {
   for (const int fps : {2, 3, 4, 5}) {
     SCOPED_TRACE(fmt::format("fps={}", fps));

@@ -94,13 +94,15 @@ void Normalizer::add_audio(std::string_view bytes, std::optional<Ticks> pts) {
     } else if (audio_timestamp_) {
       *audio_timestamp_ += format.frame_sample_count * kTicksPerSecond / format.sample_rate;
     }
+    const bool changes_format = format != audio_format_;
     for (HeldPacket& packet : held_packets_) {
-      if (format != audio_format_ || audio_timestamp_ > packet.awaited_audio_timestamp)
+      if (changes_format || audio_timestamp_ > packet.awaited_audio_timestamp)
         packet.awaited_audio_timestamp.reset();
     }
     const Timeline::Packet timestamps{.timestamp = std::exchange(pts, std::nullopt),
                                       .sample_count = format.frame_sample_count,
-                                      .sample_rate = format.sample_rate};
+                                      .sample_rate = format.sample_rate,
+                                      .changes_format = changes_format};
     const std::size_t byte_count = data.size();
     hold_packet(
         {FrameBuilder::Audio{std::move(format), std::move(data)}, input_position_, byte_count},

@@ -268,7 +268,8 @@ Timeline::Timing Timeline::map_audio(const Packet& packet, Ticks mapped_time) {
     return audio_start_time_ + audio_sample_count_ * kTicksPerSecond / audio_sample_rate_;
   };
   Ticks time = audio_.next_time ? get_end_time() : mapped_time;
-  if (mapped_time < time - kMaxAudioDrift) {
+  // A keyframe has waited for the first packet of a new format, so later ones absorb an overlap.
+  if (mapped_time < time - kMaxAudioDrift - (packet.changes_format ? kMaxBackwardStep : 0)) {
     audio_.last_time = mapped_time;
     audio_.next_time = mapped_time + get_duration(packet);
     return {.is_dropped = true};

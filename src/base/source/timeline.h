@@ -30,6 +30,7 @@ class Timeline {
     bool is_keyframe = false;
     std::uint32_t sample_count = 0;
     std::uint32_t sample_rate = 0;
+    bool changes_format = false;  // Audio only.
     std::optional<Ticks> offset;  // Its Track::offset, if a jump of the other track has decided it.
   };
 
