@@ -1,6 +1,6 @@
 # A cluster that has never had a channel accepts another cluster's backup
 
-**Open.** It remained after a model fixed [the restore into other clusters](bug-foreign-backup-adds-entries.md), whose entry has the details. `tests/bugs/operator/empty-cluster-accepts-foreign-backup.py` shows it, as an expected failure.
+**A [stated limit](../docs/limits.md#limits-of-the-design).** It remained after a model fixed [the restore into other clusters](bug-foreign-backup-adds-entries.md), whose entry has the details. `tests/bugs/operator/empty-cluster-accepts-foreign-backup.py` shows it, as an expected failure.
 
 - **How it shows:** `cluster restore` adds the other cluster's channels.
 - **Cause:** only a cluster that has had a channel checks the backup's origin.

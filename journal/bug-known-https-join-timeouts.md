@@ -10,3 +10,8 @@
 - **Measured** in the script's run, on a busy host: the viewer threads used 0.35 s of CPU for about 350 handshakes, so 1 ms a join, and the whole node got 0.6 s. The script's 1,500 joins need 1.5 s,
   and its limit allows about 1 s, also for the protocol thread and the encoders. No order or refusal can answer them all. Closing late handshakes would also reset the end of a finite burst, as after a cabinet's loss, that is served today.
 - `cpu_quota_cabinet_loss`, which misses P10 for the same reason and sometimes P3 and P9, was not run again: the host had over 30% steal time.
+
+## With the overload manager
+
+A node now [closes connections](overload-manager.md) past its budget of handshakes. In three runs on three cores of a busy host, it answered 571 to 857 joins and closed the rest, but in one run 2 joins got neither within 2 s.
+Their cause was not traced, so the script stays an expected failure.

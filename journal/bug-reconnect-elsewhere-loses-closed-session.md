@@ -1,6 +1,6 @@
 # A reconnection to another node drops the frames of a node that is cut off
 
-**Open.** Found by a model that tested [the fix of quick reconnections](bug-quick-reconnect-loses-closed-session.md). Release 0.3.0 has it too. `ingest/reconnect_elsewhere_loses_closed_session` shows it.
+**A [stated limit](../docs/limits.md#limits-of-the-design).** Found by a model that tested [the fix of quick reconnections](bug-quick-reconnect-loses-closed-session.md). Release 0.3.0 has it too. `ingest/reconnect_elsewhere_loses_closed_session` shows it.
 
 - **Trigger:** an RTMP publisher closes while its node is cut off, and the next one connects to another node before the outage ends. 180 of 240 pictures are saved. The lost ones were not acknowledged.
 - **Cause:** only the first node knows that it has frames, so the other's claim is granted.

@@ -1,6 +1,6 @@
 # A rate limit on all links moves leases
 
-**Fixed:** see [shared-congestion.md](shared-congestion.md). Known from earlier runs; a model that tested the known limits reproduced it. `tests/bugs/ingest/shared_rate_limit_moves_leases.py` shows it.
+**Fixed:** see [shared-congestion.md](shared-congestion.md). Known from earlier runs; a model that tested the known limits reproduced it. `tests/bugs/ingest/shared_rate_limit_moves_leases.py` shows it. It held in three later runs of three, and runs before a release.
 
 - **Trigger:** Four channels of 1 Mbit/s, and 800 kbit/s on every link between nodes for 12 s (`tc`). The row's other two items have no script.
 - **Got:** 17 to 30 changes of holder, including `lease_expired` and the publishers' reconnections.

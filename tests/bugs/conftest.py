@@ -24,6 +24,7 @@ def pytest_generate_tests(metafunc):
     cases = {}
     if selection != "regressions":
         cases |= dict.fromkeys(read_script_names("open_bugs.txt"), True)
+        cases |= dict.fromkeys(read_script_names("release_regressions.txt"), False)
     if selection != "open":
         cases |= dict.fromkeys(read_script_names("regressions.txt"), False)
     if selection == "all":
