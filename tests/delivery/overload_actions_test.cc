@@ -129,11 +129,9 @@ TEST_F(OverloadActionsTest, TakesItsActionsInOrderAsAQueueGrowsAndThenRecovers) 
   run_for(3s);
   EXPECT_FALSE(admit_join(normal));
   EXPECT_TRUE(manager.admit_channel(normal));
-  EXPECT_FALSE(manager.get_status().returning_viewer_limit);
   request_wait = 300ms;
   run_for(10s);
   EXPECT_FALSE(manager.admit_channel(normal));
-  EXPECT_TRUE(manager.get_status().returning_viewer_limit);
   EXPECT_EQ(list_withdrawn_counts(), (Counts{0, 0, 0}));  // They would free no messages.
   EXPECT_TRUE(admit_join(normal, false, pb::AdmitRequest::BOUND_NONE));
   EXPECT_TRUE(manager.admit_channel(normal));

@@ -25,11 +25,10 @@ class JoinGateTest : public testing::Test {
     return request.request_count;
   }
 
-  int count_passed(int count, const Resource& resource = {.channel = "match"},
-                   bool limits_returns = false) {
+  int count_passed(int count, const Resource& resource = {.channel = "match"}) {
     int passed_count = 0;
     while (count-- > 0) {
-      refusal = gate.find_refusal(resource, limits_returns ? 100ms : 0ms, now);
+      refusal = gate.find_refusal(resource, now);
       passed_count += refusal ? 0 : 1;
     }
     return passed_count;
@@ -65,23 +64,14 @@ TEST_F(JoinGateTest, PassesProbesAndThreeJoinsPerAdmissionUntilRefusalsEnd) {
 
 TEST_F(JoinGateTest, PassesOtherChannelsSchemesAndProxies) {
   answer_join("overloaded");
-  EXPECT_EQ(count_passed(100, {.channel = "other"}, true), 100);
-  EXPECT_EQ(count_passed(100, {.channel = "match", .secure = true}, true), 100);
-  EXPECT_EQ(count_passed(100, {.channel = "match", .is_relative = true}, true), 100);
+  EXPECT_EQ(count_passed(100, {.channel = "other"}), 100);
+  EXPECT_EQ(count_passed(100, {.channel = "match", .secure = true}), 100);
+  EXPECT_EQ(count_passed(100, {.channel = "match", .is_relative = true}), 100);
 }
 
-TEST_F(JoinGateTest, PassesAdmittedViewersAtTheRateThatTheNodeAllows) {
+TEST_F(JoinGateTest, PassesAdmittedViewers) {
   answer_join("overloaded");
-  const Resource rejoin{.channel = "match", .query = "a=1&admitted=1f"};
-  const Resource playlist{.kind = ViewerRequest::Kind::kPlaylist, .channel = "match"};
-  EXPECT_EQ(count_passed(100, rejoin), 100);
-  EXPECT_EQ(count_passed(100, playlist), 100);
-  EXPECT_EQ(count_passed(100, playlist, true), 3);
-  EXPECT_EQ(count_passed(100, rejoin, true), 0);
-  now += 100ms;
-  EXPECT_EQ(count_passed(100, rejoin, true), 100);
-  EXPECT_EQ(count_passed(100, playlist, true), 1);
-  EXPECT_THAT(refusal->fields, testing::ContainsRegex("Retry-After: 1[123]\r"));
+  EXPECT_EQ(count_passed(100, {.channel = "match", .query = "a=1&admitted=1f"}), 100);
 }
 
 TEST_F(JoinGateTest, RepeatsTheFailureOfAJoinsBarrier) {

@@ -222,6 +222,43 @@ TEST_F(ViewerServerTest, NeverDeflectsAViewerThatThisNodeAdmitted) {
   EXPECT_EQ(fetch_status(""), 503);
 }
 
+TEST_F(ViewerServerTest, RefusesPlaylistsAndJoinsOfViewersBeyondTheLastOrder) {
+  TcpClient client(start_server());
+  get_server().set_limits(
+      {.egress_bps = 1e12, .cores = 1, .max_viewer_order = 0x20, .shed_retry_delay = 8s});
+  const auto fetch_playlist = [&](std::string_view order) {
+    return client.fetch_target(fmt::format("{}?admitted=0000000a{}&node=n", kPlaylist, order));
+  };
+  EXPECT_EQ(fetch_playlist("20").status, 200);
+  EXPECT_EQ(fetch_playlist("").status, 200);
+  EXPECT_EQ(fetch_playlist("zz").status, 200);
+  auto refusal = fetch_playlist("21");
+  EXPECT_EQ(refusal.status, 503);
+  EXPECT_THAT(refusal.body, HasSubstr("overloaded"));
+  EXPECT_THAT(std::stoi(refusal.fields["Retry-After"]),
+              testing::AllOf(testing::Ge(4), testing::Le(12)));
+  EXPECT_EQ(client.fetch_target("/live/a/index.m3u8?admitted=0000000a21").status, 503);
+  const ViewerStatistics statistics = get_server().get_statistics();
+  EXPECT_EQ(statistics.shed_viewer_total, 2);
+  EXPECT_THAT(statistics.viewer_orders.orders, testing::ElementsAre(0x20, 0x21));
+  EXPECT_EQ(statistics.viewer_orders.served_total, 1);
+}
+
+TEST_F(ViewerServerTest, SendsTheStatusLineOfALateResponseEarlyWhileCongested) {
+  TcpClient client(start_server());
+  get_server().set_limits({.egress_bps = 1e12, .cores = 1, .sends_progress = true});
+  client.send_request("GET", "/live/held/720p/playlist.m3u8");
+  EXPECT_EQ(client.read_bytes(2), "HT");
+  answer_held_request({.status = 503, .body = create_body("{}")});
+  EXPECT_EQ(client.read_bytes(10), "TP/1.1 503");
+  while (client.read_bytes(1) != "}") {
+  }
+  EXPECT_EQ(client.fetch_target(kPlaylist).status, 200);
+
+  client.send_request("GET", "/live/held/720p/playlist.m3u8?_HLS_msn=7");
+  EXPECT_FALSE(client.wait_for_input(700ms));
+}
+
 TEST_F(ViewerServerTest, ServesSegmentWithImmutableCachingAndCors) {
   auto response = TcpClient(start_server()).fetch_target(kSegment);
   EXPECT_EQ(response.status, 200);

@@ -1,6 +1,9 @@
 #include "sim/node_host.h"
 
 #include "core/overloaded.h"
+#include "delivery/admission/admission_token.h"
+#include "delivery/overload/overload_manager.h"
+#include "delivery/overload/progress_schedule.h"
 #include "encoding/encoder_factory.h"
 #include "runtime/encoder_results.h"
 
@@ -15,6 +18,8 @@ constexpr Duration kMaxSlowFrameCost = 1200ms;
 constexpr Duration kMaxWakeupDelay = 200us;
 constexpr Duration kMaxLateWakeupDelay = 20ms;
 constexpr double kLateWakeupProbability = 0.02;
+constexpr std::size_t kConnectionOperationCount = 2;
+constexpr std::size_t kClosingPacketCount = 3;
 constexpr std::int64_t kStartUnixTimeMs = 1'800'000'000'000;
 
 std::string_view get_input_name(const Input& input) {
@@ -46,15 +51,17 @@ NodeHost::NodeHost(ProcessContext& context, const Settings& settings, NodeObserv
 }
 
 void NodeHost::send_viewer_request(ViewerRequest request, ResponseCallback callback,
-                                   std::optional<delivery::ViewerCredentials> credentials) {
+                                   std::optional<delivery::ViewerCredentials> credentials,
+                                   Task on_progress) {
   request.request_id = ++last_id_;
   if (!credentials && get_context().create_session) {
     credentials = {.session = get_context().create_session(request.channel)};
   }
   const bool has_token = credentials && credentials->token;
-  Task receive = [this, sent = ViewerCall{std::move(request), std::move(callback),
-                                          credentials.value_or(delivery::ViewerCredentials()),
-                                          has_token}] {
+  Task receive = [this, on_progress = std::move(on_progress),
+                  sent =
+                      ViewerCall{std::move(request), std::move(callback),
+                                 credentials.value_or(delivery::ViewerCredentials()), has_token}] {
     ViewerCall call = sent;
     try {
       call.request.is_authorized =
@@ -62,10 +69,52 @@ void NodeHost::send_viewer_request(ViewerRequest request, ResponseCallback callb
     } catch (const delivery::AccessError& error) {
       return answer_call(std::move(call), create_refusal(error));
     }
+    const ViewerOrder order = delivery::parse_viewer_order(call.request.query);
+    const auto status = delivery_core_->get_overload_manager().get_status();
+    const bool is_shed = order > status.max_viewer_order;
+    if (call.request.kind == ViewerRequest::Kind::kPlaylist) {
+      viewer_orders_.record_request(order, !is_shed, call.request.is_playing);
+    }
+    if (is_shed) {
+      return answer_call(std::move(call),
+                         delivery::create_shed_response(
+                             status.shed_retry_delay, get_environment().get_random().draw_bits()));
+    }
+    if (on_progress && status.sends_progress) {
+      schedule_progress(
+          call.request.request_id,
+          call.request.kind != ViewerRequest::Kind::kSegment && !call.request.is_playing,
+          on_progress);
+    }
     submit_call(std::move(call));
   };
   get_context().network.send_packet(kClientAddress, get_address(),
                                     bind_to_run(std::move(receive), Thread::kDelivery));
+}
+
+void NodeHost::open_viewer_connection(Task on_open) {
+  // The kernel answers the first packet without the node's threads.
+  get_context().network.send_packet(
+      kClientAddress, get_address(), [this, on_open = std::move(on_open)] {
+        if (!is_running()) return;
+        add_cpu_work(Thread::kDelivery, kConnectionOperationCount);
+        get_context().network.send_packet(get_address(), kClientAddress, on_open);
+      });
+}
+
+void NodeHost::close_viewer_connection() {
+  get_context().network.add_leading_packets(get_address(), kClosingPacketCount);
+}
+
+void NodeHost::schedule_progress(RequestId request_id, bool is_first, Task on_progress) {
+  Task send_byte = [this, request_id, on_progress = std::move(on_progress)] {
+    if (!viewer_requests_.contains(request_id)) return;
+    add_cpu_work(Thread::kDelivery);
+    get_context().network.send_packet(get_address(), kClientAddress, on_progress);
+    schedule_progress(request_id, /*is_first=*/false, on_progress);
+  };
+  get_environment().schedule(delivery::get_progress_delay(is_first),
+                             bind_to_run(std::move(send_byte), Thread::kDelivery));
 }
 
 void NodeHost::submit_call(ViewerCall call) {
@@ -250,12 +299,13 @@ void NodeHost::schedule_tick(Thread thread, MonotonicTime time) {
 }
 
 void NodeHost::sample_resources(Thread thread) {
-  const ResourceSample sample{
+  ResourceSample sample{
       .disk_free_bytes = disk_.get_free_bytes(),
       .viewer_bytes_total = viewer_byte_count_,
       .viewer_connection_count = static_cast<std::uint64_t>(viewer_connection_count_),
       .viewer_start_total = viewer_start_count_,
       .unix_time_ms = kStartUnixTimeMs + get_environment().get_time().time_since_epoch() / 1ms};
+  viewer_orders_.add_to(sample.viewer_orders);
   thread == Thread::kMain ? handle_input(sample) : handle_delivery_input(sample);
   get_environment().schedule(thread == Thread::kDelivery && viewer_connection_count_ > 0
                                  ? kBusySampleInterval

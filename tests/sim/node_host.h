@@ -52,9 +52,13 @@ class NodeHost : public Process {
 
   // The client's side of the network. `callback` never runs if the request or response is lost.
   // With a token in `credentials`, the URLs of the response have its session. Tokens are verified
-  // at the Unix time 0.
+  // at the Unix time 0. `on_progress` runs for each early byte of a late response.
   void send_viewer_request(ViewerRequest request, ResponseCallback callback,
-                           std::optional<delivery::ViewerCredentials> credentials = {});
+                           std::optional<delivery::ViewerCredentials> credentials = {},
+                           Task on_progress = {});
+  // These cost what a TCP connection does. `on_open` never runs if a packet is lost.
+  void open_viewer_connection(Task on_open);
+  void close_viewer_connection();
   [[nodiscard]] std::shared_ptr<IngestConnection> open_ingest();
   void send_ingest(const std::shared_ptr<IngestConnection>& connection, std::uint8_t type,
                    std::string body);
@@ -104,6 +108,7 @@ class NodeHost : public Process {
   void execute_log_effects(std::vector<Effect> effects);
   void handle_delivery_input(Input input);
   void handle_updates();
+  void schedule_progress(RequestId request_id, bool is_first, Task on_progress);
   void submit_call(ViewerCall call);
   void answer_call(ViewerCall call, ViewerResponse response);
   void execute_delivery_effects(std::vector<Effect> effects);
@@ -137,6 +142,7 @@ class NodeHost : public Process {
   std::map<ConnectionId, std::shared_ptr<IngestConnection>> connections_;
   delivery::AccessGate access_gate_;
   std::map<RequestId, ViewerCall> viewer_requests_;
+  ViewerOrderSampler viewer_orders_;
   std::uint64_t last_id_ = 0;
   std::uint64_t viewer_byte_count_ = 0;
   std::uint64_t viewer_start_count_ = 0;

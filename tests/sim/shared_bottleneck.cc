@@ -67,6 +67,7 @@ void SharedBottleneck::run_overload() {
   const Sample capacity = limit_hosts();
   workload_.set_limits({});
   take_sample();
+  played_s_ = stalled_s_ = 0;
 
   add_players((kOverloadFactor - 1) * base_count, kRampDuration);
   Sample worst{.playing_count = players_.max_size()};
@@ -94,8 +95,11 @@ void SharedBottleneck::run_overload() {
       environment_.run_until([&] { return find_missing_service().empty(); }, kRecoveryTimeout);
   const double packet_ratio = worst.packets_per_second / capacity.packets_per_second;
   environment_.trace(TraceLevel::kEvents, "RESULT",
-                     "packet_ratio={:.2f} playing_ratio={:.2f} recovery_s={:.1f} moves={}",
-                     packet_ratio,
+                     "mean_ratio={:.2f} stalled_pct={:.1f} packet_ratio={:.2f} "
+                     "playing_ratio={:.2f} recovery_s={:.1f} moves={}",
+                     played_s_ / to_seconds(kOverloadSampleCount * kSampleInterval) /
+                         static_cast<double>(base_count),
+                     100 * stalled_s_ / (played_s_ + stalled_s_), packet_ratio,
                      static_cast<double>(worst.playing_count) / static_cast<double>(base_count),
                      to_seconds(environment_.get_time() - end_time), move_counts_);
   cluster_.get_context().observe_event = nullptr;
@@ -182,7 +186,14 @@ SharedBottleneck::Sample SharedBottleneck::take_sample() {
   };
   const std::array initial_statistics = {sum_link_statistics(cluster_, Thread::kMain),
                                          sum_link_statistics(cluster_, Thread::kDelivery)};
-  environment_.run_for(kSampleInterval);
+  for (Duration elapsed{}; elapsed < kSampleInterval; elapsed += 1s) {
+    environment_.run_for(1s);
+    const auto stalled_count = std::ranges::count_if(players_, &Player::is_stalled);
+    played_s_ += static_cast<double>(count_playing());
+    stalled_s_ += static_cast<double>(stalled_count);
+    environment_.trace(TraceLevel::kEvents, "AUDIENCE", "playing={} stalled={}", count_playing(),
+                       stalled_count);
+  }
   cluster_.get_context().observe_message = nullptr;
   Sample sample{.playing_count = count_playing()};
   for (const Thread thread : {Thread::kMain, Thread::kDelivery}) {

@@ -56,6 +56,8 @@ class SharedBottleneck {
   FaultInjector& faults_;
   std::deque<Host> hosts_;
   std::deque<Player> players_;
+  double played_s_ = 0;  // Of all players, in the overload.
+  double stalled_s_ = 0;
   AdmissionAudit admission_audit_;
   std::map<ChannelId, int> ranks_;
   std::map<LogId, const Process*> holders_;

@@ -86,11 +86,9 @@ TEST_P(EncoderSeedTest, TranscodesOnDemandThroughFaults) {
 
 INSTANTIATE_TEST_SUITE_P(Seed, EncoderSeedTest, testing::Range<std::uint64_t>(1, 4));
 
-// Refused viewers obey Retry-After, so a few of them may return later than 15 s after the overload.
-TEST(SharedBottleneckSeedTest, MovesNoLeaseAndSendsNoMorePacketsAtThreeTimesTheCapacity) {
+TEST(SharedBottleneckSeedTest, MovesNoLeaseSendsNoMorePacketsAndRecoversAtThreeTimesTheCapacity) {
   constexpr std::uint64_t kSeed = 9;  // It limits both packets and CPU time.
-  const RunResult result = run_simulation(
-      kSeed, {.runs_shared_bottleneck = true, .skipped_checks = {BottleneckCheck::kRecovery}});
+  const RunResult result = run_simulation(kSeed, {.runs_shared_bottleneck = true});
   EXPECT_EQ(result.violated_promise, "") << format_failure(kSeed, result);
 }
 

@@ -235,17 +235,20 @@ void DeliveryHost::sample_resources() {
                      .request_waits = request_waits_,
                      .response_waits = viewers.response_waits,
                      .handshake_waits = viewers.handshake_waits,
+                     .viewer_orders = viewers.viewer_orders,
                      .unix_time_ms = read_unix_time_ms()});
   overload_status_ = core_.get_overload_manager().get_status();
-  viewer_server_.set_limits(
-      {.egress_bps = overload_status_.egress_limit_bps,
-       .cores = overload_status_.cpu_limit_cores,
-       .is_short_of_cpu = overload_status_.is_short_of_cpu,
-       .deflects_viewers = overload_status_.deflects_viewers,
-       .returning_viewers_per_second = overload_status_.returning_viewer_limit,
-       .repeats_refusals = overload_status_.repeats_refusals,
-       .join_share = overload_status_.join_share,
-       .handshakes_per_second = overload_status_.handshake_limit});
+  viewer_server_.set_limits({.egress_bps = overload_status_.egress_limit_bps,
+                             .cores = overload_status_.cpu_limit_cores,
+                             .is_short_of_cpu = overload_status_.is_short_of_cpu,
+                             .deflects_viewers = overload_status_.deflects_viewers,
+                             .max_viewer_order = overload_status_.max_viewer_order,
+                             .shed_retry_delay = overload_status_.shed_retry_delay,
+                             .steering_interval = overload_status_.steering_interval,
+                             .repeats_refusals = overload_status_.repeats_refusals,
+                             .sends_progress = overload_status_.sends_progress,
+                             .join_share = overload_status_.join_share,
+                             .handshakes_per_second = overload_status_.handshake_limit});
   update_snapshot();
   sample_time_ = MonotonicClock::now();
   schedule_sample(viewers.connection_count > 0 ? kBusySampleInterval : kIdleSampleInterval);

@@ -22,7 +22,8 @@ void add_overload_metrics(Metrics& metrics, const std::function<Status()>& get_s
     metrics.add_gauge(name, help, [get_status, field] { return get_status().*field; });
   };
   add_gauge("vmesh_overload_level",
-            "The last action in force: 0 none, 1 rewind, 2 parts, 3 stream, 4 join, 5 rendition.",
+            "The last action in force: 0 none, 1 rewind, 2 parts, 3 stream, 4 join, 5 rendition, "
+            "6 viewer.",
             &Status::level);
   metrics.add_gauge_family(
       "vmesh_overload_pressure", "The load that each trigger measures. 1 is a full resource.",
@@ -32,8 +33,9 @@ void add_overload_metrics(Metrics& metrics, const std::function<Status()>& get_s
       "vmesh_overload_shed_total", "Requests that each action has refused, or withdrawals.",
       {"action"}, [get_status, &viewer_server] {
         Metrics::Family family = create_family(delivery::kActionNames, get_status().shed_counts);
-        family[{"handshake"}] =
-            static_cast<double>(viewer_server.get_statistics().closed_handshake_total);
+        const http::ViewerStatistics statistics = viewer_server.get_statistics();
+        family[{"viewer"}] = static_cast<double>(statistics.shed_viewer_total);
+        family[{"handshake"}] = static_cast<double>(statistics.closed_handshake_total);
         return family;
       });
   add_gauge("vmesh_withdrawn_renditions",

@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "delivery/serving/steering.h"
+#include "delivery/overload/audience_limiter.h"
+#include "delivery/overload/progress_schedule.h"
 #include "http/player_page.h"
 
 namespace vmesh::http {
@@ -26,6 +27,12 @@ void assign_buffer(std::string& buffer, std::string_view content) {
   if (!buffer.empty() || !content.empty()) std::string(content).swap(buffer);
 }
 
+// Its client expects it to wait.
+bool is_blocking(const Resource& resource) {
+  return resource.part_index ||
+         (resource.kind == ViewerRequest::Kind::kPlaylist && resource.sequence);
+}
+
 }  // namespace
 
 Connection::Connection(ConnectionContext& context, WaiterId id, FileDescriptor descriptor,
@@ -40,6 +47,22 @@ Connection::Connection(ConnectionContext& context, WaiterId id, FileDescriptor d
 void Connection::set_response(ResponsePointer response) {
   response_ = std::move(response);
   state_ = State::kResponseReady;
+  progress_time_ = MonotonicTime::max();
+}
+
+void Connection::schedule_progress() {
+  progress_time_ = context_.now + delivery::get_progress_delay(!is_playing_ && progress_size_ == 0);
+  context_.progress_queue.emplace(progress_time_, id_);
+}
+
+void Connection::send_progress() {
+  if (context_.now < progress_time_ || progress_size_ == delivery::kProgressBytes.size()) return;
+  if (tls_) tls_->set_socket(socket_);
+  const std::size_t size = write_bytes(delivery::kProgressBytes.substr(progress_size_, 1), {});
+  if (size == 0) return;
+  charge_write(size);
+  progress_size_ += size;
+  schedule_progress();
 }
 
 bool Connection::awaits_hello() const {
@@ -176,7 +199,7 @@ void Connection::request_resource(std::string_view target, bool is_repeated) {
     }
     resource.secure = tls_ != nullptr;
     resource.is_playing = is_playing_ && resource.kind == ViewerRequest::Kind::kPlaylist;
-    if (auto refusal = find_repeated_refusal(resource)) return set_response(std::move(refusal));
+    if (auto refusal = find_refusal(resource)) return set_response(std::move(refusal));
     if (const std::size_t offset = target.find('?');
         resource.kind == ViewerRequest::Kind::kPlaylist && offset != std::string_view::npos) {
       request_options_.query = target.substr(offset);
@@ -192,6 +215,8 @@ void Connection::request_resource(std::string_view target, bool is_repeated) {
     context_.coalescer.set_generation(context_.shared->cache_generation);
     if (auto response = context_.coalescer.submit_request(resource, id_, context_.now)) {
       set_response(std::move(response));
+    } else if (context_.shared->sends_progress && !is_blocking(resource)) {
+      schedule_progress();
     }
   } catch (const RequestError& error) {
     set_response(render_error(error.get_status(), error));
@@ -211,17 +236,27 @@ ResponsePointer Connection::find_steering_response(const Resource& resource) {
                               .channel = std::string(resource.channel),
                               .secure = resource.secure,
                               .query = std::string(resource.query)};
-  return render_response(request,
-                         delivery::create_steering_response(*snapshot->nodes, *channel->second.plan,
-                                                            request, context_.random()),
-                         ContentKind::kSteering);
+  return render_response(
+      request,
+      delivery::create_steering_response(*snapshot->nodes, *channel->second.plan, request,
+                                         context_.random(), context_.shared->steering_interval),
+      ContentKind::kSteering);
 }
 
-ResponsePointer Connection::find_repeated_refusal(const Resource& resource) {
-  const bool is_new_viewer = resource.kind == ViewerRequest::Kind::kJoin ||
-                             (resource.kind == ViewerRequest::Kind::kPlaylist && !is_playing_);
-  if (!is_new_viewer || !context_.shared->repeats_refusals) return nullptr;
-  return context_.join_gate.find_refusal(resource, context_.shared->return_interval, context_.now);
+ResponsePointer Connection::find_refusal(const Resource& resource) {
+  const bool is_shed = resource.order > context_.shared->max_viewer_order;
+  if (resource.kind == ViewerRequest::Kind::kPlaylist) {
+    context_.counters.viewer_orders.record_request(resource.order, !is_shed, is_playing_);
+  }
+  if (is_shed) {
+    ++context_.counters.shed_viewer_total;
+    return render_response(
+        {}, delivery::create_shed_response(context_.shared->shed_retry_delay, context_.random()),
+        ContentKind::kPlaylist);
+  }
+  if (resource.kind != ViewerRequest::Kind::kJoin || !context_.shared->repeats_refusals)
+    return nullptr;
+  return context_.join_gate.find_refusal(resource, context_.now);
 }
 
 bool Connection::should_deflect(const Resource& resource) {
@@ -254,6 +289,7 @@ bool Connection::start_response() {
   std::string& header = context_.header_buffer;
   const SelectedContent content =
       compose_header(*response_, request_options_, context_.date_field, header);
+  header.erase(0, std::exchange(progress_size_, 0));
   context_.counters.responses_total.at(content.status).fetch_add(1, std::memory_order_relaxed);
   unsent_body_ = content.body;
   if (unsent_body_.size() <= kMaxCopiedBodySize) header += std::exchange(unsent_body_, {});

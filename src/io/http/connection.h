@@ -3,12 +3,15 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <queue>
 #include <random>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "delivery/serving/steering.h"
 #include "delivery/serving/steering_snapshot.h"
 #include "http/body_budget.h"
 #include "http/body_file_store.h"
@@ -34,6 +37,8 @@ struct WorkerCounters {
   std::atomic<std::uint64_t> core_requests_total = 0;
   std::atomic<std::uint64_t> start_total = 0;
   std::atomic<std::uint64_t> closed_handshake_total = 0;
+  std::atomic<std::uint64_t> shed_viewer_total = 0;
+  ViewerOrderSampler viewer_orders;
   WaitCounter response_waits;
   WaitCounter handshake_waits;
   std::atomic<Duration> queue_delay{};
@@ -57,12 +62,20 @@ struct SharedServerState {
   std::atomic<double> join_share = 0.8;
   std::atomic<bool> deflects_viewers = false;
   std::atomic<bool> repeats_refusals = false;
-  std::atomic<Duration> return_interval{};  // See JoinGate::find_refusal.
+  std::atomic<bool> sends_progress = false;
+  std::atomic<ViewerOrder> max_viewer_order = kLastViewerOrder;
+  std::atomic<Duration> shed_retry_delay{};
+  std::atomic<Duration> steering_interval = delivery::kSteeringInterval;
   std::atomic<bool> is_short_of_cpu = false;
   HeapTrimmer heap_trimmer;
   BodyFileStore body_files;
   std::unique_ptr<TlsContext> tls_context;  // Null without HTTPS.
 };
+
+// When to call Connection::send_progress, earliest first.
+using ProgressEntry = std::pair<MonotonicTime, WaiterId>;
+using ProgressQueue =
+    std::priority_queue<ProgressEntry, std::vector<ProgressEntry>, std::greater<>>;
 
 // What the connections of one worker share, so that an idle connection owns no buffer.
 struct ConnectionContext {
@@ -71,6 +84,7 @@ struct ConnectionContext {
   RequestCoalescer coalescer;
   EgressScheduler scheduler{shared->pacer};
   JoinGate join_gate;
+  ProgressQueue progress_queue;
   SocketBacklog backlog;
   WorkerCounters counters;
   MonotonicTime now;
@@ -111,6 +125,9 @@ class Connection {
 
   // Answers the current request. On a new connection, sends `response` and closes.
   void set_response(ResponsePointer response);
+
+  // Sends the next of delivery::kProgressBytes, if the response is still late.
+  void send_progress();
 
   // Lets the next advance send `size` bytes of a body that waits in the scheduler.
   void grant_bytes(std::size_t size) { granted_size_ = size; }
@@ -168,9 +185,10 @@ class Connection {
   void request_resource(std::string_view target, bool is_repeated);
   // Returns null unless `resource` is a steering request that needs no core request.
   [[nodiscard]] ResponsePointer find_steering_response(const Resource& resource);
-  // Returns null unless the JoinGate answers the request.
-  [[nodiscard]] ResponsePointer find_repeated_refusal(const Resource& resource);
+  // Returns null unless the viewer is shed, or the JoinGate answers the request.
+  [[nodiscard]] ResponsePointer find_refusal(const Resource& resource);
   [[nodiscard]] bool should_deflect(const Resource& resource);
+  void schedule_progress();
   void reject_input(int status, const Error& error);
   void finish_response();
   void start_draining();
@@ -197,6 +215,8 @@ class Connection {
   // A viewer that has just joined or changed node has little to play until it has these segments.
   int remaining_urgent_count_ = 2;
   std::size_t granted_size_ = 0;
+  MonotonicTime progress_time_ = MonotonicTime::max();
+  std::size_t progress_size_ = 0;         // The bytes of the next response that are already sent.
   std::uint64_t acknowledged_total_ = 0;  // At the last call of extend_write_deadline.
 };
 

@@ -12,15 +12,14 @@ constexpr Duration kProbeInterval = 500ms;
 constexpr int kInitialCreditCount = 8;
 constexpr int kCreditsPerAdmission = 3;
 constexpr int kMaxCreditCount = 256;
-constexpr int kMaxAdmittedRetryAfterS = 11;  // Such a viewer must not wait behind new ones.
-constexpr Duration kReturnBurstDuration = 250ms;
 constexpr Duration kJoinLifetime = 10s;
 
 bool is_admitted(std::string_view query) {
   return query.starts_with("admitted=") || query.find("&admitted=") != std::string_view::npos;
 }
 
-std::array<ResponsePointer, 3> render_refusals(const ViewerResponse& response, int retry_after_s) {
+std::array<ResponsePointer, 3> render_refusals(const ViewerResponse& response) {
+  int retry_after_s = response.retry_after_s;
   std::array<ResponsePointer, 3> responses;
   for (ResponsePointer& rendered : responses) {
     rendered = render_response(
@@ -32,33 +31,22 @@ std::array<ResponsePointer, 3> render_refusals(const ViewerResponse& response, i
 
 }  // namespace
 
-ResponsePointer JoinGate::find_refusal(const Resource& resource, Duration return_interval,
-                                       MonotonicTime now) {
-  if (channels_.empty() || resource.is_relative) return nullptr;
+ResponsePointer JoinGate::find_refusal(const Resource& resource, MonotonicTime now) {
+  if (channels_.empty() || resource.is_relative || is_admitted(resource.query)) return nullptr;
   const auto entry = channels_.find({std::string(resource.channel), resource.secure});
   if (entry == channels_.end() || now - entry->second.refusal_time >= kRefusalLifetime)
     return nullptr;
   Channel& channel = entry->second;
-  const bool is_admitted_viewer =
-      resource.kind != ViewerRequest::Kind::kJoin || is_admitted(resource.query);
-  if (is_admitted_viewer) {
-    if (return_interval == 0s || next_return_time_ <= now) {
-      if (resource.kind == ViewerRequest::Kind::kPlaylist) {
-        next_return_time_ =
-            std::max(next_return_time_, now - kReturnBurstDuration) + return_interval;
-      }
-      return nullptr;
-    }
-  } else if (channel.credit_count > 0) {
+  if (channel.credit_count > 0) {
     --channel.credit_count;
     return nullptr;
-  } else if (now - channel.probe_time >= kProbeInterval) {
+  }
+  if (now - channel.probe_time >= kProbeInterval) {
     channel.probe_time = now;
     return nullptr;
   }
   ++channel.unreported_count;
-  const auto& responses = is_admitted_viewer ? channel.admitted_responses : channel.responses;
-  return responses.at(++refusal_count_ % responses.size());
+  return channel.responses.at(++refusal_count_ % channel.responses.size());
 }
 
 void JoinGate::record_request(ViewerRequest& request, MonotonicTime now) {
@@ -93,9 +81,7 @@ void JoinGate::record_response(const ViewerResponse& response, MonotonicTime now
         channel.responses.front()) {
       return;
     }
-    channel.responses = render_refusals(response, response.retry_after_s);
-    channel.admitted_responses =
-        render_refusals(response, std::min(response.retry_after_s, kMaxAdmittedRetryAfterS));
+    channel.responses = render_refusals(response);
   }
 }
 

@@ -16,11 +16,8 @@ namespace vmesh::http {
 // it admits lets more through. Performs no I/O. Not thread-safe.
 class JoinGate {
  public:
-  // Returns the refusal of `resource`, or null if it goes to the core. Call for each join, and for
-  // each playlist request of a connection that does not play yet. One admitted viewer passes per
-  // `return_interval`.
-  [[nodiscard]] ResponsePointer find_refusal(const Resource& resource, Duration return_interval,
-                                             MonotonicTime now);
+  // Returns the refusal of the join `resource`, or null if it goes to the core.
+  [[nodiscard]] ResponsePointer find_refusal(const Resource& resource, MonotonicTime now);
   // Call for each request to the core. Adds the gate's refusals to a join's request_count.
   void record_request(ViewerRequest& request, MonotonicTime now);
   void record_response(const ViewerResponse& response, MonotonicTime now);
@@ -36,7 +33,6 @@ class JoinGate {
     int retry_after_s = 0;
     // With successive values of Retry-After.
     std::array<ResponsePointer, 3> responses;
-    std::array<ResponsePointer, 3> admitted_responses;
   };
   struct Join {
     Key key;
@@ -45,7 +41,6 @@ class JoinGate {
 
   std::map<Key, Channel> channels_;
   std::unordered_map<RequestId, Join> joins_;  // That wait for the core.
-  MonotonicTime next_return_time_ = kDistantPast;
   std::size_t refusal_count_ = 0;
 };
 

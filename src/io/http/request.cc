@@ -7,6 +7,7 @@
 
 #include "core/channel.h"
 #include "delivery/access/session.h"
+#include "delivery/admission/admission_token.h"
 
 namespace vmesh::http {
 namespace {
@@ -131,6 +132,7 @@ PartIndex limit_part_index(std::uint64_t index) {
 Resource parse_playlist_query(Resource resource, std::string_view query) {
   RewindQuery rewind;
   bool has_rewind = false;
+  resource.order = delivery::parse_viewer_order(query);
   while (!query.empty()) {
     std::string_view value = take_token(query, '&');
     resource.omits_parts |= value == kNoPartsParameter;

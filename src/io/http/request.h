@@ -11,6 +11,7 @@
 
 #include "core/error.h"
 #include "runtime/viewer.h"
+#include "runtime/viewer_order.h"
 
 namespace vmesh::http {
 
@@ -73,6 +74,7 @@ struct Resource {
   bool is_playing = false;     // Like `secure`.
   // Only the connection uses these.
   std::string_view admitting_node;
+  ViewerOrder order = kUnorderedViewer;
   std::string_view session;               // The path's component, with its prefix.
   std::optional<std::string_view> token;  // Of a join.
 };

@@ -114,13 +114,13 @@ void ViewerServer::set_limits(const ViewerLimits& limits) {
   shared_->cores_per_thread = limits.cores / static_cast<double>(workers_.size());
   shared_->is_short_of_cpu = limits.is_short_of_cpu;
   shared_->deflects_viewers = limits.deflects_viewers;
-  shared_->return_interval = limits.returning_viewers_per_second
-                                 ? from_seconds(static_cast<double>(workers_.size()) /
-                                                *limits.returning_viewers_per_second)
-                                 : Duration::zero();
+  shared_->max_viewer_order = limits.max_viewer_order;
+  shared_->shed_retry_delay = limits.shed_retry_delay;
+  shared_->steering_interval = limits.steering_interval;
   shared_->handshake_interval =
       from_seconds(static_cast<double>(workers_.size()) / limits.handshakes_per_second);
   shared_->repeats_refusals = limits.repeats_refusals;
+  shared_->sends_progress = limits.sends_progress;
   shared_->join_share = limits.join_share;
 }
 
@@ -148,6 +148,8 @@ ViewerStatistics ViewerServer::get_statistics() const {
     statistics.cpu_time_total += worker->read_cpu_time();
     counters.response_waits.add_to(statistics.response_waits);
     counters.handshake_waits.add_to(statistics.handshake_waits);
+    counters.viewer_orders.add_to(statistics.viewer_orders);
+    statistics.shed_viewer_total += counters.shed_viewer_total;
     statistics.closed_handshake_total += counters.closed_handshake_total;
     statistics.start_total += counters.start_total;
     statistics.core_requests_total += counters.core_requests_total;

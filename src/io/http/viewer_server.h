@@ -10,13 +10,11 @@
 #include <vector>
 
 #include "core/time.h"
+#include "delivery/serving/steering.h"
 #include "http/tls_context.h"
 #include "runtime/queue_meter.h"
 #include "runtime/viewer.h"
-
-namespace vmesh::delivery {
-struct SteeringSnapshot;
-}
+#include "runtime/viewer_order.h"
 
 namespace vmesh::http {
 
@@ -56,6 +54,8 @@ struct ViewerStatistics {
   Duration active_time_total{};   // Of all work.
   WaitTotals response_waits;  // For the threads: of the core's responses, and of playing viewers.
   WaitTotals handshake_waits;
+  ViewerOrderSample viewer_orders;
+  std::uint64_t shed_viewer_total = 0;           // Requests beyond ViewerLimits::max_viewer_order.
   std::uint64_t closed_handshake_total = 0;      // After max_handshake_wait.
   std::uint64_t core_requests_total = 0;         // Calls of the RequestHandler.
   std::map<int, std::uint64_t> responses_total;  // By status code; omits counts of 0.
@@ -70,10 +70,12 @@ struct ViewerLimits {
   // The first media playlist request of a connection that has not joined gets 503, so that its
   // player tries another node. A retry on that connection, or a request through a proxy, is served.
   bool deflects_viewers = false;
-  // While a channel's joins are refused, this limits its admitted viewers that do not play here
-  // yet.
-  std::optional<double> returning_viewers_per_second;
+  // A playlist request or a join with a later order gets 503, and about this Retry-After.
+  ViewerOrder max_viewer_order = kLastViewerOrder;
+  Duration shed_retry_delay{};
+  Duration steering_interval = delivery::kSteeringInterval;
   bool repeats_refusals = false;  // See JoinGate.
+  bool sends_progress = false;    // See delivery/overload/progress_schedule.h.
   double join_share = 1;          // Of a busy thread, for the connections that do not play yet.
   double handshakes_per_second = 1e6;  // The threads share them equally. Above 0.
 };

@@ -163,6 +163,7 @@ void Worker::run_loop() {
     }
     context_.coalescer.expire_waiters(context_.now);
     distribute_responses();
+    send_progress();
     close_late_handshakes();
     if (time_divider_.may_run_joins()) run_joins();
     const bool are_requests_late = is_playing_queue_late();
@@ -201,6 +202,7 @@ int Worker::get_wait_timeout_ms() const {
   const MonotonicTime wake_time = std::min(
       {next_tick_time_, context_.scheduler.get_next_grant_time(),
        context_.coalescer.get_next_deadline(), context_.backlog.get_next_measurement_time(),
+       context_.progress_queue.empty() ? MonotonicTime::max() : context_.progress_queue.top().first,
        handshake_queue_.empty()
            ? MonotonicTime::max()
            : std::min(next_handshake_time_, context_.now + kHandshakeBurstDuration)});
@@ -321,6 +323,15 @@ void Worker::add_connection(FileDescriptor descriptor, bool secure) {
 void Worker::distribute_responses() {
   for (const RequestCoalescer::Delivery& delivery : context_.coalescer.take_deliveries()) {
     for (const WaiterId waiter : delivery.waiters) set_response(waiter, delivery.response);
+  }
+}
+
+void Worker::send_progress() {
+  for (ProgressQueue& queue = context_.progress_queue;
+       !queue.empty() && queue.top().first <= context_.now;) {
+    Slot* slot = find_slot(queue.top().second);
+    queue.pop();
+    if (slot != nullptr) slot->connection.send_progress();
   }
 }
 

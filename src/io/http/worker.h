@@ -82,6 +82,7 @@ class Worker {
   void accept_connections(Listener& listener, std::size_t max_count);
   void add_connection(FileDescriptor descriptor, bool secure);
   void distribute_responses();
+  void send_progress();
   void set_response(WaiterId id, const ResponsePointer& response);
   // Returns null if the connection has been closed.
   [[nodiscard]] Slot* find_slot(WaiterId id);

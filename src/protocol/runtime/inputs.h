@@ -12,6 +12,7 @@
 #include "core/time.h"
 #include "runtime/effects.h"
 #include "runtime/queue_meter.h"
+#include "runtime/viewer_order.h"
 
 namespace vmesh {
 
@@ -118,6 +119,7 @@ struct ResourceSample {
   WaitTotals request_waits;              // Of viewers' requests, for the delivery core.
   WaitTotals response_waits;             // Of its responses, for the viewer threads.
   WaitTotals handshake_waits;            // Of viewers' TLS handshakes, for those threads.
+  ViewerOrderSample viewer_orders;       // Of playlist requests, whether served or refused.
   std::int64_t unix_time_ms = 0;         // Wall-clock time. See Context::get_unix_time_ms.
 };
 

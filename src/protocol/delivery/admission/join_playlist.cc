@@ -17,11 +17,21 @@ std::string format_rewind_query(std::uint64_t merge_number) {
              : fmt::format("{}&{}={}", kRewindParameter, kMergeParameterName, merge_number);
 }
 
+// The viewers behind a proxy share its requests, and so their URLs.
+ViewerOrder select_order(const ViewerRequest& request, const pb::ChannelConfig& config,
+                         std::int64_t unix_time_ms) {
+  if (request.is_relative) return kUnorderedViewer;
+  return create_viewer_order(get_priority_rank(config.priority()),
+                             has_admission_token(request.query, config)
+                                 ? parse_viewer_order(request.query)
+                                 : static_cast<std::uint64_t>(unix_time_ms));
+}
+
 }  // namespace
 
 ViewerResponse create_join_response(const ViewerRequest& request, const pb::ChannelConfig& config,
                                     const pb::AdmitReply& admission, const pb::NodeInfo& node,
-                                    const pb::NodeInfo* backup) {
+                                    const pb::NodeInfo* backup, std::int64_t unix_time_ms) {
   if (admission.variants().is_off_air()) {
     return create_error_response(request, kStatusUnavailable, "off_air",
                                  "the broadcast has yet to save its first two segments");
@@ -39,7 +49,7 @@ ViewerResponse create_join_response(const ViewerRequest& request, const pb::Chan
     return create_error_response(request, kStatusUnavailable, "overloaded",
                                  "the node has no capacity for rewind; join without rewind=1");
   }
-  std::string query = format_admission_token(config);
+  std::string query = format_admission_token(config, select_order(request, config, unix_time_ms));
   if (config.low_latency() && (request.omits_parts || admission.withholds_parts()))
     query += fmt::format("&{}", kNoPartsParameter);
   if (request.rewind) query += '&' + format_rewind_query(admission.variants().merge_number());

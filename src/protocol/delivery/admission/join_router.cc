@@ -18,6 +18,7 @@ constexpr Duration kJoinTimeout = 960ms;
 // Slows clients that ignore Retry-After, whose refusals would take the uplink from admitted
 // viewers.
 constexpr Duration kRefusalDelay = 600ms;
+constexpr Duration kRejoinRetryDelay = 4s;
 constexpr Duration kRefusalSlack = 10ms;
 constexpr std::size_t kMaxHeldRefusalCount = 16384;
 // A channel stays local while it has a join every second, or a quarter of a member's viewers.
@@ -31,6 +32,11 @@ constexpr Duration kReferenceLifetime = 2s;
 void JoinRouter::handle_join(const ViewerRequest& request, const pb::ChannelConfig& config) {
   if (client_.is_full()) return refuse_join(request, "overloaded", "too many joins are waiting");
   const bool is_rejoin = has_admission_token(request.query, config);
+  if (is_rejoin && !overload_.admit_rejoin()) {
+    ViewerResponse response = create_shed_response(kRejoinRetryDelay, context_.generate_token());
+    response.request_id = request.request_id;
+    return context_.emit(std::move(response));
+  }
   if (const auto entry = local_channels_.find(config.id());
       entry != local_channels_.end() && !is_rejoin) {
     entry->second.add_event(context_.get_time());
@@ -162,7 +168,7 @@ void JoinRouter::finish_join(const Join& join, const pb::AdmitReply* admission,
       return refuse_join(request, "unavailable",
                          "the node is draining, and no other node accepted the viewer", send_time);
     }
-    if (has_timed_out) {
+    if (has_timed_out && !overload_.is_congested()) {
       return refuse_join(request, "unavailable", "no quorum of replicas confirmed the live edge");
     }
     return refuse_join(request, "overloaded", "no node has capacity for another viewer", send_time);
@@ -186,7 +192,8 @@ void JoinRouter::finish_join(const Join& join, const pb::AdmitReply* admission,
         join.is_local ? SIZE_MAX : admission->set_size(), set.get_min_size(), set.get_max_size());
     backup = router_.select_backup(*config, *node, /*load=*/0, size, request.secure);
   }
-  ViewerResponse response = create_join_response(request, *config, *admission, *node, backup);
+  ViewerResponse response = create_join_response(request, *config, *admission, *node, backup,
+                                                 context_.get_unix_time_ms());
   if (response.status == kStatusUnavailable && !admission->variants().is_off_air()) {
     response.retry_after_s = overload_.schedule_retry_s(request.secure);
   }

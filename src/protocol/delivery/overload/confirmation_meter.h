@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "runtime/queue_meter.h"
@@ -20,8 +21,10 @@ class ConfirmationMeter {
 
  private:
   std::map<RequestId, MonotonicTime> request_times_;
-  WaitTotals waits_;
-  QueueMeter meter_;
+  WaitTotals waits_;  // Since the last sample.
+  // Of the last samples. Their median ignores a stall, and follows a queue within a second.
+  std::array<Duration, 5> mean_waits_{};
+  MonotonicTime response_time_ = kDistantPast;
   Duration usual_delay_{};
   Duration excess_{};
 };

@@ -24,8 +24,10 @@ constexpr double kMinUsedCores = 0.01;
 constexpr Duration kThreadReferenceDelay = 9ms;
 constexpr Duration kBurstReferenceDelay = 110ms;
 constexpr Duration kNetworkReferenceDelay = 20ms;
-constexpr Duration kBarrierReferenceDelay = 70ms;
+constexpr Duration kBarrierReferenceDelay = 65ms;
 constexpr Duration kHandshakeReferenceDelay = 100ms;
+constexpr double kNetworkPeakFactor =
+    2;  // Its present delay is a peak, and exceeds the standing one.
 // Per CPU second of the delivery core. Bytes alone give ten times this, and small messages a tenth.
 constexpr double kMinRelayedBits = 200e6;
 
@@ -84,16 +86,19 @@ void LoadTriggers::update_pressures(const ResourceSample& sample) {
   const MonotonicTime now = context_.get_time();
   // Viewers that time out have no connection for most of the time, but keep sending requests.
   const double demand = static_cast<double>(sample.viewer_connection_count) + requests_.get_rate();
-  network_waits_.add_wait(congestion_filter_.filter_delay(
+  const Duration network_delay = congestion_filter_.filter_delay(
       now, context_.get_link(context_.get_node_id()).congestion_delay, demand,
-      uplink_.get_loss_ratio()));
+      uplink_.get_loss_ratio());
+  network_waits_.add_wait(network_delay);
   network_queue_.add_sample(now, network_waits_);
   request_queue_.add_sample(now, sample.request_waits);
   response_queue_.add_sample(now, sample.response_waits);
   response_bursts_.add_sample(now, sample.response_waits);
   handshake_queue_.add_sample(now, sample.handshake_waits);
   const Duration delivery_delay = std::max(context_.get_queue_delay(), request_queue_.get_delay());
-  confirmations_.add_sample(now, get_local_pressure() >= kMinLoadedPressure);
+  confirmations_.add_sample(
+      now, get_local_pressure() >= kMinLoadedPressure || network_delay >= kNetworkReferenceDelay);
+  present_network_delay_ = network_delay;
   pressures_ = {uplink_time_.get_rate(),
                 server_time_.get_rate(),
                 std::max(compute_pressure(response_queue_.get_delay(), kThreadReferenceDelay),
@@ -108,6 +113,14 @@ void LoadTriggers::update_pressures(const ResourceSample& sample) {
 
 double LoadTriggers::get_queue_pressure() const {
   return std::max(get_local_pressure(), get_pressure(Trigger::kBarriers));
+}
+
+double LoadTriggers::get_delay_ratio(double target_pressure) const {
+  const double target_factor = target_pressure / (1 - target_pressure);
+  return std::max(to_seconds(confirmations_.get_excess()) / to_seconds(kBarrierReferenceDelay),
+                  to_seconds(present_network_delay_) / to_seconds(kNetworkReferenceDelay) /
+                      kNetworkPeakFactor) /
+         target_factor;
 }
 
 double LoadTriggers::get_local_pressure() const {

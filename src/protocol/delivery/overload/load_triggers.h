@@ -50,6 +50,9 @@ class LoadTriggers {
   [[nodiscard]] double get_queue_pressure() const;
   // The same without kBarriers.
   [[nodiscard]] double get_local_pressure() const;
+  // The present delay of the barriers or the network, over that at `target_pressure`. It rises
+  // seconds before a queue stands.
+  [[nodiscard]] double get_delay_ratio(double target_pressure) const;
 
   // Utilization is the higher of kUplink and kViewerThreads, over the last 2 s. Unlike a queue's
   // pressure, it is proportional to the viewers' load.
@@ -129,6 +132,7 @@ class LoadTriggers {
   ConfirmationMeter confirmations_;
   CongestionFilter congestion_filter_;
   WaitTotals network_waits_;  // One per sample.
+  Duration present_network_delay_{};
   Duration log_delay_{};
   Duration segment_delay_{};
   MonotonicTime saturation_start_time_ = kDistantPast;

@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <numeric>
 
 #include "core/channel.h"
 #include "delivery/serving/playlist.h"
+#include "delivery/serving/steering.h"
 
 namespace vmesh::delivery {
 namespace {
@@ -40,6 +42,20 @@ constexpr double kLateQueuePressure = 0.87;  // Playing viewers begin to time ou
 // New channels are refused from above it by this. Admitted viewers need them after a failover.
 constexpr double kNewChannelMargin = 0.05;
 constexpr double kSaturatedQueuePressure = 0.92;
+constexpr double kLateBarrierPressure = 0.91;  // Polls wait 0.8 s.
+constexpr double kMaxIdlePressure = 0.15;
+// The rate of joins is limited from a delay ratio of 1, which is this far below a full queue.
+constexpr double kJoinRateMargin = 0.08;
+// The ratio then stays lower by this multiple of the largest cabinet's share of the nodes.
+constexpr double kReserveFactor = 3;
+constexpr double kMinHeldDelayRatio = 0.5;
+constexpr double kMaxSpareDelayRatio = 0.8;  // Above it, no shed viewer returns.
+constexpr double kMaxRejoinDelayRatio = 2;   // Above it, a join would probably time out.
+// While there is a queue, these shares of the audience join again, or retry, in each second.
+constexpr double kRejoinShare = 0.02;
+constexpr double kRetryShare = 0.04;
+constexpr double kMinRetryRate = 2;
+constexpr Duration kBusySteeringInterval = 30s;
 // With less of each, a queue has another cause than this node's viewers and relaying.
 constexpr std::uint64_t kMinConnectionCount = 24;
 constexpr std::size_t kMinStreamCount = 128;
@@ -65,13 +81,6 @@ constexpr Duration kRefusalLifetime = 1s;
 constexpr Duration kRankRefusalLifetime = 4s;
 constexpr Duration kEpisodeGap = 4s;  // Between two refusals of one overload.
 constexpr double kUtilizationNoise = 0.1;
-// After this long with a full queue, the viewers that play come before other admitted ones.
-constexpr Duration kMaxSaturationDuration = 1s;
-constexpr Duration kProtectionDuration = 10s;
-// Per second, for that long. The first is a share of the playing viewers.
-constexpr double kReturningShare = 0.1;
-constexpr double kMinReturningRate = 20;
-constexpr double kLateReturningRate = 2;
 constexpr Duration kReportInterval = 1s;
 
 // A join that gets no answer has no Retry-After and returns at once, whereas a viewer whose segment
@@ -129,6 +138,7 @@ void OverloadManager::handle_resource_sample(const ResourceSample& sample,
   update_peaks(interval);
   handshake_limiter_.add_sample(triggers_.get_handshake_rate(), are_handshakes_excessive());
   update_withdrawals();
+  update_audience_limits(sample, interval);
   report_level();
 }
 
@@ -156,6 +166,7 @@ pb::AdmitReply OverloadManager::admit_viewer(const pb::ChannelConfig& config,
   if (!has_capacity(request.bound(), rank,
                     is_carried || reserved_channels_.contains(config.id()))) {
     if (request.bound() == pb::AdmitRequest::BOUND_CAPACITY) refusal_times_.at(rank) = now;
+    join_limiter_.record_refusal(now);
     reply.set_spare_utilization(get_spare_utilization());
     return reply;
   }
@@ -172,8 +183,19 @@ pb::AdmitReply OverloadManager::admit_viewer(const pb::ChannelConfig& config,
   if (request.bound() != pb::AdmitRequest::BOUND_NONE) {
     forecast_.add_join(estimate_bitrate_bps(request, withdrawn_count));
     ++new_viewer_count_;
+    join_limiter_.record_admission();
+    ++admission_total_;
   }
   return reply;
+}
+
+// Viewers that time out join again, and each such join sends messages and may open a stream.
+bool OverloadManager::admit_rejoin() {
+  return !is_congested() || rejoins_.try_remove_tokens(1, context_.get_time());
+}
+
+bool OverloadManager::is_congested() const {
+  return join_limiter_.is_limiting() || get_queue_pressure() >= get_busy_queue_pressure();
 }
 
 bool OverloadManager::admit_remote_request() {
@@ -229,19 +251,21 @@ bool OverloadManager::is_refusing_rewind(const pb::ChannelConfig& config) const 
 }
 
 bool OverloadManager::may_delay_refusals() const {
-  return held_queue_pressure_.get_pressure() < kPackUtilization && !triggers_.is_cpu_bound();
+  return !has_queue() && !triggers_.is_cpu_bound();
 }
 
 void OverloadManager::record_refusals(std::uint32_t count, bool is_secure) {
   if (count == 0) return;
   shed_counts_.at(static_cast<std::size_t>(Action::kJoin)) += count;
   // Threads that keep waiting have no more CPU time than they get.
-  const double cores = held_queue_pressure_.get_pressure() >= kPackUtilization
+  const double cores = has_queue()
                            ? std::min(triggers_.get_capacity_cores(), triggers_.get_used_cores()) /
                                  kSharedRetryCostFactor
                            : triggers_.get_capacity_cores();
+  const double max_rate = has_queue() ? kRetryShare * demand_.count_viewers() + kMinRetryRate
+                                      : std::numeric_limits<double>::infinity();
   retry_schedule_.add_retries(context_.get_time(), count, is_secure, cores,
-                              triggers_.get_egress_limit_bps());
+                              triggers_.get_egress_limit_bps(), max_rate);
 }
 
 int OverloadManager::schedule_retry_s(bool is_secure) {
@@ -288,8 +312,11 @@ OverloadManager::Status OverloadManager::get_status() const {
           // Viewers that arrive from their other pathway would stay, since slow viewers never try
           // a withdrawn rendition again.
           .deflects_viewers = triggers_.is_saturated() && ladder_.is_exhausted(kPriorityCount - 1),
-          .returning_viewer_limit = get_returning_viewer_limit(),
-          .repeats_refusals = !may_delay_refusals()};
+          .max_viewer_order = audience_limiter_.get_max_order(),
+          .shed_retry_delay = audience_limiter_.get_retry_delay(),
+          .steering_interval = has_queue() ? kBusySteeringInterval : kSteeringInterval,
+          .repeats_refusals = !may_delay_refusals(),
+          .sends_progress = is_congested()};
 }
 
 void OverloadManager::fill_report(pb::NodeReport& report) const {
@@ -297,11 +324,17 @@ void OverloadManager::fill_report(pb::NodeReport& report) const {
   report.set_viewer_connection_count(viewer_connection_count_);
 }
 
+bool OverloadManager::has_load() const {
+  return viewer_connection_count_ >= kMinConnectionCount || stream_count_ >= kMinStreamCount ||
+         triggers_.get_received_bps() >= kMinReceivedBps;
+}
+
 double OverloadManager::get_queue_pressure() const {
-  const bool has_load = viewer_connection_count_ >= kMinConnectionCount ||
-                        stream_count_ >= kMinStreamCount ||
-                        triggers_.get_received_bps() >= kMinReceivedBps;
-  return has_load ? triggers_.get_queue_pressure() : 0;
+  return has_load() ? triggers_.get_queue_pressure() : 0;
+}
+
+double OverloadManager::get_delay_ratio() const {
+  return has_load() ? triggers_.get_delay_ratio(full_queue_pressure_ - kJoinRateMargin) : 0;
 }
 
 // Uses the present capacity, which the first viewers of a surge reveal after their admission.
@@ -364,6 +397,7 @@ void OverloadManager::update_limits() {
   full_utilization_ =
       std::clamp(kWithdrawUtilization * surviving_share, kMinFullUtilization, kMaxFullUtilization);
   full_queue_pressure_ = std::max(kMaxFullQueuePressure * surviving_share, kMinFullQueuePressure);
+  held_delay_ratio_ = std::max(1 - kReserveFactor * (1 - surviving_share), kMinHeldDelayRatio);
 }
 
 double OverloadManager::get_busy_queue_pressure() const {
@@ -373,8 +407,10 @@ double OverloadManager::get_busy_queue_pressure() const {
 bool OverloadManager::has_capacity(Bound bound, int rank, bool is_carried) const {
   if (bound == pb::AdmitRequest::BOUND_NONE) return true;
   const double forecast = get_forecast_utilization();
-  if (context_.is_saturated() || triggers_.is_saturated() || forecast >= kMaxForecastUtilization ||
-      get_queue_pressure() >= kSaturatedQueuePressure ||
+  const auto now_ms = static_cast<std::uint64_t>(context_.get_unix_time_ms());
+  if (create_viewer_order(rank, now_ms) > audience_limiter_.get_max_order() ||
+      !join_limiter_.has_credit() || context_.is_saturated() || triggers_.is_saturated() ||
+      forecast >= kMaxForecastUtilization || get_queue_pressure() >= kSaturatedQueuePressure ||
       (is_refusing_joins(rank + 1) && is_loaded())) {
     return false;
   }
@@ -393,15 +429,26 @@ bool OverloadManager::has_capacity(Bound bound, int rank, bool is_carried) const
 }
 
 bool OverloadManager::is_loaded() const {
-  return triggers_.is_saturated() || triggers_.get_sustained_utilization() >= kPackUtilization ||
+  return join_limiter_.is_limiting() || triggers_.is_saturated() ||
+         triggers_.get_sustained_utilization() >= kPackUtilization ||
          held_queue_pressure_.get_pressure() * (1 + kMaxGrowth) >= get_busy_queue_pressure();
 }
 
-// Viewers that have timed out return together, and would make those that still play time out too.
-std::optional<double> OverloadManager::get_returning_viewer_limit() const {
-  if (context_.get_time() - saturation_time_ >= kProtectionDuration) return std::nullopt;
-  if (get_queue_pressure() >= kLateQueuePressure) return kLateReturningRate;
-  return std::max(kReturningShare * demand_.count_viewers(), kMinReturningRate);
+AudienceLimiter::Load OverloadManager::classify_load() const {
+  using Load = AudienceLimiter::Load;
+  const double pressure = get_queue_pressure();
+  if (has_load() && triggers_.get_local_pressure() >= kLateQueuePressure &&
+      triggers_.get_pressure(Trigger::kBarriers) >= kLateBarrierPressure) {
+    return Load::kLate;
+  }
+  if (pressure >= full_queue_pressure_ + kNewChannelMargin) return Load::kFull;
+  if (pressure >= full_queue_pressure_ || get_delay_ratio() >= kMaxSpareDelayRatio)
+    return Load::kBusy;
+  return pressure >= kMaxIdlePressure ? Load::kSpare : Load::kIdle;
+}
+
+bool OverloadManager::has_queue() const {
+  return is_congested() || held_queue_pressure_.get_pressure() >= kPackUtilization;
 }
 
 bool OverloadManager::are_handshakes_excessive() const {
@@ -469,9 +516,16 @@ void OverloadManager::update_peaks(Duration interval) {
                                has_changed ? 0s : now - episode_time_);
   held_queue_pressure_.add_sample(get_queue_pressure(), demand_.count_viewers(), interval,
                                   has_changed ? 0s : now - episode_time_);
-  if (get_queue_pressure() < kLateQueuePressure && !context_.is_saturated())
-    unsaturated_time_ = now;
-  if (now - unsaturated_time_ >= kMaxSaturationDuration) saturation_time_ = now;
+}
+
+void OverloadManager::update_audience_limits(const ResourceSample& sample, Duration interval) {
+  const MonotonicTime now = context_.get_time();
+  const double viewer_count = demand_.count_viewers();
+  join_limiter_.add_sample(now, get_delay_ratio(), held_delay_ratio_, viewer_count);
+  audience_limiter_.add_sample(now, sample.viewer_orders, admission_total_, classify_load());
+  if (get_delay_ratio() < kMaxRejoinDelayRatio) {
+    rejoins_.add_tokens(kRejoinShare * viewer_count * to_seconds(interval));
+  }
 }
 
 void OverloadManager::update_withdrawals() {
@@ -527,9 +581,12 @@ void OverloadManager::handle_withdrawal_change(bool is_withdrawal) {
 
 int OverloadManager::get_level() const {
   const std::array<bool, kActionNames.size()> is_in_force{
-      is_short_of_rewind_capacity(), is_withholding_parts(),
-      context_.get_time() -
-          stream_refusal_time_<kRefusalLifetime, is_refusing_joins(), ladder_.get_max_count()> 0};
+      is_short_of_rewind_capacity(),
+      is_withholding_parts(),
+      (context_.get_time() - stream_refusal_time_ < kRefusalLifetime),
+      is_refusing_joins(),
+      is_withdrawing(),
+      audience_limiter_.is_shedding()};
   return static_cast<int>(is_in_force.rend() -
                           std::find(is_in_force.rbegin(), is_in_force.rend(), true));
 }

@@ -8,9 +8,11 @@
 #include <utility>
 
 #include "delivery/admission/join_forecast.h"
+#include "delivery/overload/audience_limiter.h"
 #include "delivery/overload/cpu_limiter.h"
 #include "delivery/overload/demand_meter.h"
 #include "delivery/overload/handshake_limiter.h"
+#include "delivery/overload/join_rate_limiter.h"
 #include "delivery/overload/load_triggers.h"
 #include "delivery/overload/peak_hold.h"
 #include "delivery/overload/relay_withdrawals.h"
@@ -23,9 +25,9 @@
 namespace vmesh::delivery {
 
 // In the order in which a node takes them. The level is one more than the last that is in force.
-enum class Action : std::uint8_t { kRewind, kParts, kStream, kJoin, kRendition };
-inline constexpr std::array<std::string_view, 5> kActionNames{"rewind", "parts", "stream", "join",
-                                                              "rendition"};
+enum class Action : std::uint8_t { kRewind, kParts, kStream, kJoin, kRendition, kViewer };
+inline constexpr std::array<std::string_view, 6> kActionNames{"rewind", "parts",     "stream",
+                                                              "join",   "rendition", "viewer"};
 
 // Decides all that a node sheds of its viewers and its relaying, from the pressures of
 // LoadTriggers. It takes an action on a channel only with all actions that relieve it on those of
@@ -45,8 +47,11 @@ class OverloadManager {
     double handshake_limit = 0;
     bool is_short_of_cpu = false;
     bool deflects_viewers = false;
-    std::optional<double> returning_viewer_limit;
+    ViewerOrder max_viewer_order = kLastViewerOrder;
+    Duration shed_retry_delay{};
+    Duration steering_interval{};
     bool repeats_refusals = false;
+    bool sends_progress = false;
   };
 
   explicit OverloadManager(Context& context);
@@ -73,6 +78,10 @@ class OverloadManager {
   // the node already carries the channel, for its stream too.
   [[nodiscard]] pb::AdmitReply admit_viewer(const pb::ChannelConfig& config,
                                             const pb::AdmitRequest& request, bool is_carried);
+  // Call at the entry node, before any work for the join of a viewer that is admitted already.
+  [[nodiscard]] bool admit_rejoin();
+  // True while a queue limits joins, and so is why one may time out.
+  [[nodiscard]] bool is_congested() const;
   // Call before sending an AdmitRequest. While this node is busy, each takes from a budget that
   // record_remote_admission refills, so a full fleet refuses joins without messages.
   [[nodiscard]] bool admit_remote_request();
@@ -117,6 +126,8 @@ class OverloadManager {
 
   // 0 unless the node has enough viewers or streams that shedding them could shorten a queue.
   [[nodiscard]] double get_queue_pressure() const;
+  [[nodiscard]] bool has_load() const;
+  [[nodiscard]] double get_delay_ratio() const;
   [[nodiscard]] double get_forecast_utilization() const;
   [[nodiscard]] double predict_utilization() const;
   // The same, once every viewer up to `rank` has stepped down to its lowest rendition.
@@ -130,7 +141,9 @@ class OverloadManager {
   [[nodiscard]] bool has_capacity(Bound bound, int rank, bool is_carried = true) const;
   // False if only a burst of joins can be why one is refused.
   [[nodiscard]] bool is_loaded() const;
-  [[nodiscard]] std::optional<double> get_returning_viewer_limit() const;
+  [[nodiscard]] AudienceLimiter::Load classify_load() const;
+  // True while a queue is long enough that every further packet and wakeup matters.
+  [[nodiscard]] bool has_queue() const;
   [[nodiscard]] bool are_handshakes_excessive() const;
   [[nodiscard]] bool is_short_of_cpu() const;
   [[nodiscard]] bool is_short_of_rewind_capacity() const;
@@ -142,6 +155,7 @@ class OverloadManager {
   [[nodiscard]] bool needs_withdrawal() const;
   [[nodiscard]] bool needs_relay_withdrawal() const;
   void update_limits();
+  void update_audience_limits(const ResourceSample& sample, Duration interval);
   void update_peaks(Duration interval);
   void update_withdrawals();
   void handle_withdrawal_change(bool is_withdrawal);
@@ -156,6 +170,9 @@ class OverloadManager {
   WithdrawalLadder ladder_;
   RelayWithdrawals source_withdrawals_;
   RetrySchedule retry_schedule_;
+  AudienceLimiter audience_limiter_;
+  JoinRateLimiter join_limiter_;
+  TokenBucket rejoins_{/*capacity=*/8, /*tokens_per_second=*/1};
   CpuLimiter cpu_limiter_;
   HandshakeLimiter handshake_limiter_;
   TokenBucket remote_requests_{/*capacity=*/32, /*tokens_per_second=*/4};
@@ -164,6 +181,8 @@ class OverloadManager {
   // What the admitted viewers may reach at their lowest renditions.
   double full_utilization_ = 0;
   double full_queue_pressure_ = 0;
+  double held_delay_ratio_ = 1;  // See JoinRateLimiter::add_sample.
+  std::uint64_t admission_total_ = 0;
   // These decay until the triggers show their load.
   double new_viewer_count_ = 0;
   double new_stream_count_ = 0;
@@ -176,8 +195,6 @@ class OverloadManager {
   MonotonicTime episode_time_;  // Of the last sample before the present series of refusals.
   PeakHold held_utilization_;
   PeakHold held_queue_pressure_;
-  MonotonicTime unsaturated_time_ = kDistantPast;  // Of the last sample without a full queue.
-  MonotonicTime saturation_time_ = kDistantPast;   // When one had last lasted.
   MonotonicTime stream_refusal_time_ = kDistantPast;
   MonotonicTime busy_time_ = kDistantPast;  // Of the last change, refusal or high pressure.
   MonotonicTime next_rewind_time_ = kDistantPast;

@@ -18,9 +18,9 @@ constexpr double kUplinkShare = 0.05;
 }  // namespace
 
 void RetrySchedule::add_retries(MonotonicTime now, std::uint32_t count, bool is_secure,
-                                double cores, double uplink_bps) {
+                                double cores, double uplink_bps, double max_rate) {
   const RetryCost& cost = is_secure ? kSecureRetryCost : kPlainRetryCost;
-  const double cpu_interval_s = cost.cpu_s / (kCpuShare * cores);
+  const double cpu_interval_s = std::max(cost.cpu_s / (kCpuShare * cores), 1 / max_rate);
   const double uplink_interval_s = cost.bits / (kUplinkShare * uplink_bps);
   const Duration max_backlog =
       is_secure || cpu_interval_s > uplink_interval_s ? cost.max_backlog : kMaxPlainUplinkBacklog;

@@ -147,13 +147,14 @@ std::string format_steering_url(const pb::NodeInfo& server, const ViewerRequest&
 }
 
 ViewerResponse create_steering_response(const SteeringNodes& nodes, const SteeringPlan& plan,
-                                        const ViewerRequest& request, std::uint64_t seed) {
+                                        const ViewerRequest& request, std::uint64_t seed,
+                                        Duration interval) {
   const SteeringQuery query = parse_query(request.query);
   if (query.listed.size() != kPathwayCount || !std::ranges::all_of(query.listed, is_valid_name)) {
     return create_error_response(request, kStatusBadRequest, "bad_request",
                                  "expected the query listed=NODE.NODE of the SERVER-URI");
   }
-  nlohmann::json manifest = {{"VERSION", 1}, {"TTL", kSteeringInterval / 1s}};
+  nlohmann::json manifest = {{"VERSION", 1}, {"TTL", interval / 1s}};
   std::vector<NodeId> priority;
   for (const SteeringNode* node : select_nodes(nodes, plan, request, query, seed)) {
     priority.push_back(node->id);

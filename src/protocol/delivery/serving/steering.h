@@ -25,9 +25,11 @@ inline constexpr Duration kSteeringInterval = 5s;  // Between the polls of a vie
 
 // Answers a kSteering request. The viewer stays on its node unless that is not available, or
 // `plan` relocates it. It gets a backup in another cabinet if there is one. `seed` is random.
+// The viewer polls again after `interval`.
 [[nodiscard]] ViewerResponse create_steering_response(const SteeringNodes& nodes,
                                                       const SteeringPlan& plan,
                                                       const ViewerRequest& request,
-                                                      std::uint64_t seed);
+                                                      std::uint64_t seed,
+                                                      Duration interval = kSteeringInterval);
 
 }  // namespace vmesh::delivery
