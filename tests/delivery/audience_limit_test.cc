@@ -4,6 +4,7 @@
 #include "delivery/admission/admission_token.h"
 #include "delivery/admission/join_playlist.h"
 #include "delivery/overload/audience_limiter.h"
+#include "delivery/overload/connection_limiter.h"
 #include "delivery/overload/join_rate_limiter.h"
 
 namespace vmesh::delivery {
@@ -110,6 +111,36 @@ TEST(JoinRateLimiterTest, EndsItsLimitOnceNoJoinIsRefused) {
   EXPECT_FALSE(limiter.has_credit());
   limiter.add_sample(now += 4s, 0.9, 0.5, 100);
   EXPECT_TRUE(limiter.has_credit());
+}
+
+// Clients that get no answer in time retry every 1.2 s. One that is answered obeys Retry-After.
+TEST(ConnectionLimiterTest, DrainsAQueueThatRetriesKeepFullAndThenEnds) {
+  constexpr double kCapacity = 60;  // Connections per second.
+  ConnectionLimiter limiter;
+  double client_count = 300;
+  double dropped_count = 0;
+  double queue_s = 0.9;
+  for (MonotonicTime now; now < MonotonicTime(25s); now += kInterval) {
+    const double attempt_count = client_count / 1.2 * to_seconds(kInterval);
+    const double answered_count = limiter.get_share() * attempt_count;
+    dropped_count += attempt_count - answered_count;
+    queue_s = std::clamp(queue_s + answered_count / kCapacity - to_seconds(kInterval), 0.0, 0.9);
+    if (queue_s < 0.5) client_count -= answered_count;
+    limiter.add_sample(now,
+                       {from_seconds(queue_s), static_cast<std::uint64_t>(dropped_count), 0, true});
+  }
+  EXPECT_LT(client_count, 1);
+  EXPECT_FALSE(limiter.is_limiting());
+}
+
+TEST(ConnectionLimiterTest, DropsNothingForAStallOrForAQueueWithoutViewers) {
+  ConnectionLimiter limiter;
+  for (MonotonicTime now; now < MonotonicTime(20s); now += kInterval) {
+    const bool has_viewers = now >= MonotonicTime(10s);
+    const bool has_queue = !has_viewers || now.time_since_epoch() % 2s >= 1250ms;
+    limiter.add_sample(now, {.congestion_delay = has_queue ? 2s : 0s, .has_load = has_viewers});
+    ASSERT_FALSE(limiter.is_limiting());
+  }
 }
 
 TEST(ViewerOrderTest, FollowsThePriorityAndThenTheTimeOfTheFirstJoin) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "delivery/overload/overload_manager.h"
+#include "delivery/serving/steering.h"
 #include "delivery/uplink_settings.h"
 
 namespace vmesh::delivery {
@@ -139,6 +140,39 @@ TEST_F(OverloadActionsTest, TakesItsActionsInOrderAsAQueueGrowsAndThenRecovers) 
   run_for(5s);
   EXPECT_TRUE(admit_join(normal));
   EXPECT_EQ(manager.get_status().level, 0);
+}
+
+TEST_F(OverloadActionsTest, OpensFewChannelsForRequestsWithoutAJoinOnceAQueueStands) {
+  const auto count_channels = [&] {
+    int count = 0;
+    while (count < 1000 && manager.admit_viewer_channel(normal)) ++count;
+    return count;
+  };
+  EXPECT_EQ(count_channels(), 1000);
+  request_wait = 12ms;
+  run_for(3s);
+  EXPECT_LE(count_channels(), 17);
+  run_for(10s);
+  EXPECT_LE(count_channels(), 4);
+  EXPECT_TRUE(admit_join(normal, false));
+  EXPECT_TRUE(manager.admit_viewer_channel(normal));
+}
+
+TEST_F(OverloadActionsTest, LimitsRejoinsAndSlowsSteeringOnlyWhileCongested) {
+  const auto count_rejoins = [&] {
+    int count = 0;
+    while (count < 1000 && manager.admit_rejoin()) ++count;
+    return count;
+  };
+  run_for(1s);
+  EXPECT_EQ(count_rejoins(), 1000);
+  EXPECT_EQ(manager.get_status().steering_interval, kSteeringInterval);
+  EXPECT_FALSE(manager.get_status().sends_progress);
+  request_wait = 60ms;
+  run_for(3s);
+  EXPECT_LT(count_rejoins(), 10);
+  EXPECT_GT(manager.get_status().steering_interval, kSteeringInterval);
+  EXPECT_TRUE(manager.get_status().sends_progress);
 }
 
 TEST_F(OverloadActionsTest, ShedsNothingForBurstsOrForAQueueWithoutViewers) {

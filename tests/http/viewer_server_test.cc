@@ -4,14 +4,17 @@
 #include <sys/resource.h>
 
 #include <deque>
+#include <future>
 #include <nlohmann/json.hpp>
 #include <thread>
 
 #include "delivery/access/access_policy.h"
 #include "delivery/serving/steering_snapshot.h"
+#include "http/syn_filter.h"
 #include "support/blocking_queue.h"
 #include "support/tcp_client.h"
 #include "support/token_signer.h"
+#include "system/file_descriptor.h"
 
 namespace vmesh::http {
 namespace {
@@ -257,6 +260,22 @@ TEST_F(ViewerServerTest, SendsTheStatusLineOfALateResponseEarlyWhileCongested) {
 
   client.send_request("GET", "/live/held/720p/playlist.m3u8?_HLS_msn=7");
   EXPECT_FALSE(client.wait_for_input(700ms));
+}
+
+TEST_F(ViewerServerTest, DropsNewConnectionsButServesOpenOnes) {
+  if (!set_answered_syn_share(FileDescriptor(socket(AF_INET, SOCK_STREAM, 0)).get_value(), 0)) {
+    GTEST_SKIP() << "the kernel requires CAP_NET_ADMIN for a filter on a TCP socket";
+  }
+  const std::uint16_t port = start_server();
+  TcpClient client(port);
+  get_server().set_limits({.egress_bps = 1e12, .cores = 1, .connection_share = 0});
+  auto new_status = std::async(std::launch::async,
+                               [&] { return TcpClient(port).fetch_target(kPlaylist).status; });
+  EXPECT_TRUE(
+      test::wait_until([&] { return get_server().get_statistics().dropped_syn_total > 0; }));
+  EXPECT_EQ(client.fetch_target(kPlaylist).status, 200);
+  get_server().set_limits({.egress_bps = 1e12, .cores = 1});
+  EXPECT_EQ(new_status.get(), 200);
 }
 
 TEST_F(ViewerServerTest, ServesSegmentWithImmutableCachingAndCors) {

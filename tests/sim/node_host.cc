@@ -97,6 +97,11 @@ void NodeHost::open_viewer_connection(Task on_open) {
   get_context().network.send_packet(
       kClientAddress, get_address(), [this, on_open = std::move(on_open)] {
         if (!is_running()) return;
+        const double share = delivery_core_->get_overload_manager().get_status().connection_share;
+        if (share < 1 && !get_environment().get_random().draw_bool(share)) {
+          ++dropped_syn_count_;
+          return;
+        }
         add_cpu_work(Thread::kDelivery, kConnectionOperationCount);
         get_context().network.send_packet(get_address(), kClientAddress, on_open);
       });
@@ -304,6 +309,7 @@ void NodeHost::sample_resources(Thread thread) {
       .viewer_bytes_total = viewer_byte_count_,
       .viewer_connection_count = static_cast<std::uint64_t>(viewer_connection_count_),
       .viewer_start_total = viewer_start_count_,
+      .dropped_syn_total = dropped_syn_count_,
       .unix_time_ms = kStartUnixTimeMs + get_environment().get_time().time_since_epoch() / 1ms};
   viewer_orders_.add_to(sample.viewer_orders);
   thread == Thread::kMain ? handle_input(sample) : handle_delivery_input(sample);

@@ -146,6 +146,7 @@ class NodeHost : public Process {
   std::uint64_t last_id_ = 0;
   std::uint64_t viewer_byte_count_ = 0;
   std::uint64_t viewer_start_count_ = 0;
+  std::uint64_t dropped_syn_count_ = 0;
   std::int64_t viewer_connection_count_ = 0;
 };
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -31,9 +30,6 @@ enum class Profile : std::uint8_t {
   kEncoderOverload,   // The same.
   kOnDemand,          // The same.
 };
-
-// The liveness checks of Profile::kSharedBottleneck.
-enum class BottleneckCheck : std::uint8_t { kMoves, kPackets, kRecovery, kAudience };
 
 [[nodiscard]] std::string_view get_profile_name(Profile profile);
 
@@ -73,9 +69,8 @@ struct Scenario {
   std::size_t segment_packet_count = 1;  // What a response with a segment adds to a PacketQueue.
   Duration max_creation_delay{};         // Gives the segments of the channels different phases.
   std::uint64_t priority_seed = 0;  // With a channel's name, it selects the channel's priority.
-  std::set<BottleneckCheck> skipped_checks;
-  Duration retention = 600s;  // The setting of every node but one.
-  Settings node_settings;     // Without `self` and `controllers`.
+  Duration retention = 600s;        // The setting of every node but one.
+  Settings node_settings;           // Without `self` and `controllers`.
   control::ControllerSettings controller_settings;
   Duration network_delay{};      // One way. Jitter adds up to half as much.
   bool reorders_packets = true;  // Otherwise jitter keeps the order of the packets of a link.

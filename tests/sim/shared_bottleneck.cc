@@ -105,23 +105,19 @@ void SharedBottleneck::run_overload() {
   cluster_.get_context().observe_event = nullptr;
 
   std::vector<std::string> problems;
-  const auto checks = [&](BottleneckCheck check) {
-    return !cluster_.get_scenario().skipped_checks.contains(check);
-  };
-  if (checks(BottleneckCheck::kMoves) && !move_counts_.empty()) {
+  if (!move_counts_.empty()) {
     problems.push_back(fmt::format("leases moved off running nodes: {}", move_counts_));
   }
-  if (checks(BottleneckCheck::kPackets) && packet_ratio > 1) {
+  if (packet_ratio > 1) {
     problems.push_back(fmt::format("peers sent {:.0f} packets/s, expected at most {:.0f}",
                                    worst.packets_per_second, capacity.packets_per_second));
   }
-  if (checks(BottleneckCheck::kRecovery) && !has_recovered) {
+  if (!has_recovered) {
     problems.push_back(fmt::format("{} s after the overload: {}", to_seconds(kRecoveryTimeout),
                                    find_missing_service()));
   }
-  if (checks(BottleneckCheck::kAudience) &&
-      static_cast<double>(worst.playing_count) <
-          kMinAudienceRatio * static_cast<double>(base_count)) {
+  if (static_cast<double>(worst.playing_count) <
+      kMinAudienceRatio * static_cast<double>(base_count)) {
     problems.push_back(fmt::format("only {} viewers played, and {} before the overload",
                                    worst.playing_count, base_count));
   }

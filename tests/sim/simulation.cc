@@ -477,7 +477,6 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   Scenario scenario = draw(environment.get_plan_random(), options.topology);
   scenario.low_latency = options.low_latency;
   scenario.priority_seed = seed;
-  scenario.skipped_checks = options.skipped_checks;
   // The others time their frames differently, or need channels whose records stay unchanged.
   scenario.has_signed_channels = seed % 3 == 0 && scenario.profile != Profile::kSmallDisks &&
                                  !options.runs_maintenance && !options.runs_cpu_quota &&

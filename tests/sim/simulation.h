@@ -13,18 +13,17 @@ namespace vmesh::sim {
 struct RunOptions {
   Topology topology;  // The seed selects each field that is 0.
   TraceLevel trace_level = TraceLevel::kOff;
-  bool runs_maintenance = false;             // Replaces the profile that the seed selects.
-  bool runs_second_failure = false;          // The same.
-  bool loses_survivor = false;               // Of a merge, in that profile.
-  bool runs_degraded_link = false;           // The same.
-  bool runs_cpu_quota = false;               // The same.
-  bool runs_channel_lifecycle = false;       // Instead of the seed's profile.
-  bool runs_channel_recovery = false;        // The same.
-  bool runs_shared_bottleneck = false;       // The same.
-  std::set<BottleneckCheck> skipped_checks;  // Of that profile.
-  bool runs_encoder_overload = false;        // Instead of the seed's profile.
-  bool runs_on_demand = false;               // The same.
-  bool low_latency = false;                  // The channels have parts, under any profile.
+  bool runs_maintenance = false;        // Replaces the profile that the seed selects.
+  bool runs_second_failure = false;     // The same.
+  bool loses_survivor = false;          // Of a merge, in that profile.
+  bool runs_degraded_link = false;      // The same.
+  bool runs_cpu_quota = false;          // The same.
+  bool runs_channel_lifecycle = false;  // Instead of the seed's profile.
+  bool runs_channel_recovery = false;   // The same.
+  bool runs_shared_bottleneck = false;  // The same.
+  bool runs_encoder_overload = false;   // Instead of the seed's profile.
+  bool runs_on_demand = false;          // The same.
+  bool low_latency = false;             // The channels have parts, under any profile.
 };
 
 struct RunResult {

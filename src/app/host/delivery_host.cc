@@ -235,6 +235,7 @@ void DeliveryHost::sample_resources() {
                      .request_waits = request_waits_,
                      .response_waits = viewers.response_waits,
                      .handshake_waits = viewers.handshake_waits,
+                     .dropped_syn_total = viewers.dropped_syn_total,
                      .viewer_orders = viewers.viewer_orders,
                      .unix_time_ms = read_unix_time_ms()});
   overload_status_ = core_.get_overload_manager().get_status();
@@ -248,6 +249,7 @@ void DeliveryHost::sample_resources() {
                              .repeats_refusals = overload_status_.repeats_refusals,
                              .sends_progress = overload_status_.sends_progress,
                              .join_share = overload_status_.join_share,
+                             .connection_share = overload_status_.connection_share,
                              .handshakes_per_second = overload_status_.handshake_limit});
   update_snapshot();
   sample_time_ = MonotonicClock::now();

@@ -35,6 +35,7 @@ void add_overload_metrics(Metrics& metrics, const std::function<Status()>& get_s
         Metrics::Family family = create_family(delivery::kActionNames, get_status().shed_counts);
         const http::ViewerStatistics statistics = viewer_server.get_statistics();
         family[{"viewer"}] = static_cast<double>(statistics.shed_viewer_total);
+        family[{"connection"}] = static_cast<double>(statistics.dropped_syn_total);
         family[{"handshake"}] = static_cast<double>(statistics.closed_handshake_total);
         return family;
       });

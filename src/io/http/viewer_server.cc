@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <system_error>
 
+#include "http/syn_filter.h"
 #include "http/worker.h"
 #include "net/tcp_listener.h"
 
@@ -74,6 +75,9 @@ ViewerServer::ViewerServer(const ViewerServerOptions& options,
     if (shared_->tls_context) {
       listeners.push_back(open_listener(options, https_port_, index, /*secure=*/true));
     }
+    for (const Listener& listener : listeners) {
+      listener_descriptors_.push_back(listener.descriptor.get_value());
+    }
     workers_.push_back(std::make_unique<Worker>(worker_options, index, std::move(listeners),
                                                 shared_, request_handler));
   }
@@ -122,6 +126,10 @@ void ViewerServer::set_limits(const ViewerLimits& limits) {
   shared_->repeats_refusals = limits.repeats_refusals;
   shared_->sends_progress = limits.sends_progress;
   shared_->join_share = limits.join_share;
+  if (connection_share_.exchange(limits.connection_share) == limits.connection_share) return;
+  for (const int descriptor : listener_descriptors_) {
+    set_answered_syn_share(descriptor, limits.connection_share);
+  }
 }
 
 void ViewerServer::reload_certificate() {
@@ -136,6 +144,9 @@ const TlsContext* ViewerServer::find_tls_context() const { return shared_->tls_c
 
 ViewerStatistics ViewerServer::get_statistics() const {
   ViewerStatistics statistics;
+  for (const int descriptor : listener_descriptors_) {
+    statistics.dropped_syn_total += count_dropped_syns(descriptor);
+  }
   for (const auto& worker : workers_) {
     const WorkerCounters& counters = worker->get_counters();
     statistics.bytes_total += counters.bytes_total;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -55,7 +56,8 @@ struct ViewerStatistics {
   WaitTotals response_waits;  // For the threads: of the core's responses, and of playing viewers.
   WaitTotals handshake_waits;
   ViewerOrderSample viewer_orders;
-  std::uint64_t shed_viewer_total = 0;           // Requests beyond ViewerLimits::max_viewer_order.
+  std::uint64_t shed_viewer_total = 0;  // Requests beyond ViewerLimits::max_viewer_order.
+  std::uint64_t dropped_syn_total = 0;
   std::uint64_t closed_handshake_total = 0;      // After max_handshake_wait.
   std::uint64_t core_requests_total = 0;         // Calls of the RequestHandler.
   std::map<int, std::uint64_t> responses_total;  // By status code; omits counts of 0.
@@ -77,6 +79,7 @@ struct ViewerLimits {
   bool repeats_refusals = false;  // See JoinGate.
   bool sends_progress = false;    // See delivery/overload/progress_schedule.h.
   double join_share = 1;          // Of a busy thread, for the connections that do not play yet.
+  double connection_share = 1;    // The kernel ignores the other SYN packets.
   double handshakes_per_second = 1e6;  // The threads share them equally. Above 0.
 };
 
@@ -126,6 +129,8 @@ class ViewerServer {
  private:
   std::uint16_t port_ = 0;
   std::uint16_t https_port_ = 0;
+  std::vector<int> listener_descriptors_;  // The workers own them.
+  std::atomic<double> connection_share_ = 1;
   std::shared_ptr<SharedServerState> shared_;
   std::vector<std::unique_ptr<Worker>> workers_;
 };

@@ -218,7 +218,7 @@ bool DeliveryService::admit_stream(const ViewerRequest& request, const pb::Chann
   const LogNumber number = parse_rendition_name(config, request.rendition).number;
   const Stream* stream = streams_.find_stream({config.id(), number});
   if (stream != nullptr && stream->needs_segments()) return true;
-  return (streams_.is_carried(config.id()) || overload_.admit_channel(config)) &&
+  return (streams_.is_carried(config.id()) || overload_.admit_viewer_channel(config)) &&
          (request.kind != ViewerRequest::Kind::kPlaylist ||
           is_withdrawn(config, number, overload_.get_withdrawn_count(config)) ||
           overload_.admit_rendition(config, number));

@@ -119,6 +119,7 @@ struct ResourceSample {
   WaitTotals request_waits;              // Of viewers' requests, for the delivery core.
   WaitTotals response_waits;             // Of its responses, for the viewer threads.
   WaitTotals handshake_waits;            // Of viewers' TLS handshakes, for those threads.
+  std::uint64_t dropped_syn_total = 0;   // Of new viewer connections.
   ViewerOrderSample viewer_orders;       // Of playlist requests, whether served or refused.
   std::int64_t unix_time_ms = 0;         // Wall-clock time. See Context::get_unix_time_ms.
 };

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "core/channel.h"
+#include "delivery/relay/relay_tree.h"
 #include "delivery/serving/playlist.h"
 #include "delivery/serving/steering.h"
 
@@ -207,18 +208,25 @@ void OverloadManager::record_remote_admission() {
   remote_requests_.add_tokens(kRequestsPerAdmission);
 }
 
-// Clients that time out ask ever new nodes, and each stream outlasts its request by seconds.
 bool OverloadManager::admit_channel(const pb::ChannelConfig& config) {
-  // On a shared host, many nodes with a few streams each are the load.
-  const double pressure = stream_count_ >= kMinSaturatedStreamCount ? triggers_.get_queue_pressure()
-                                                                    : get_queue_pressure();
-  if (pressure < full_queue_pressure_ + kNewChannelMargin + get_margin(get_rank(config)) ||
-      reserved_channels_.contains(config.id())) {
-    return true;
+  const double limit = full_queue_pressure_ + kNewChannelMargin + get_margin(get_rank(config));
+  return get_stream_pressure() < limit || reserved_channels_.contains(config.id()) ||
+         refuse_stream();
+}
+
+// The backups of a cold channel's viewers are first relays, so their streams are bounded. But a
+// client whose request is late may also ask ever new nodes, and each such stream outlasts its
+// request by seconds.
+bool OverloadManager::admit_viewer_channel(const pb::ChannelConfig& config) {
+  const double pressure = get_stream_pressure();
+  if (pressure < kPackUtilization || reserved_channels_.contains(config.id())) return true;
+  const std::vector<NodeId> relay_ids =
+      select_relays(context_.get_directory(), config, context_.get_settings().self.cabinet());
+  if (!relay_ids.empty() && relay_ids.front() == context_.get_node_id()) {
+    return pressure < kSaturatedQueuePressure || refuse_stream();
   }
-  stream_refusal_time_ = context_.get_time();
-  count_action(Action::kStream);
-  return false;
+  return admit_channel(config) &&
+         (stray_channels_.try_remove_tokens(1, context_.get_time()) || refuse_stream());
 }
 
 bool OverloadManager::admit_rendition(const pb::ChannelConfig& config, LogNumber number) {
@@ -226,9 +234,7 @@ bool OverloadManager::admit_rendition(const pb::ChannelConfig& config, LogNumber
   if (number + 1 < get_log_count(config) && triggers_.is_relaying_bytes() && !is_spared(rank) &&
       get_queue_pressure() >= get_busy_queue_pressure() &&
       predict_relay_pressure() >= get_busy_queue_pressure() + get_margin(rank)) {
-    stream_refusal_time_ = context_.get_time();
-    count_action(Action::kStream);
-    return false;
+    return refuse_stream();
   }
   ++new_stream_count_;
   return true;
@@ -307,6 +313,7 @@ OverloadManager::Status OverloadManager::get_status() const {
           .egress_limit_bps = triggers_.get_egress_limit_bps(),
           .cpu_limit_cores = cpu_limiter_.get_limit_cores(),
           .join_share = are_viewers_late ? late_join_share : kJoinShare,
+          .connection_share = connection_limiter_.get_share(),
           .handshake_limit = handshake_limiter_.get_limit(),
           .is_short_of_cpu = is_short_of_cpu(),
           // Viewers that arrive from their other pathway would stay, since slow viewers never try
@@ -326,11 +333,23 @@ void OverloadManager::fill_report(pb::NodeReport& report) const {
 
 bool OverloadManager::has_load() const {
   return viewer_connection_count_ >= kMinConnectionCount || stream_count_ >= kMinStreamCount ||
-         triggers_.get_received_bps() >= kMinReceivedBps;
+         triggers_.get_received_bps() >= kMinReceivedBps || connection_limiter_.is_limiting();
 }
 
 double OverloadManager::get_queue_pressure() const {
   return has_load() ? triggers_.get_queue_pressure() : 0;
+}
+
+// On a shared host, many nodes with a few streams each are the load.
+double OverloadManager::get_stream_pressure() const {
+  return stream_count_ >= kMinSaturatedStreamCount ? triggers_.get_queue_pressure()
+                                                   : get_queue_pressure();
+}
+
+bool OverloadManager::refuse_stream() {
+  stream_refusal_time_ = context_.get_time();
+  count_action(Action::kStream);
+  return false;
 }
 
 double OverloadManager::get_delay_ratio() const {
@@ -437,6 +456,9 @@ bool OverloadManager::is_loaded() const {
 AudienceLimiter::Load OverloadManager::classify_load() const {
   using Load = AudienceLimiter::Load;
   const double pressure = get_queue_pressure();
+  // A withdrawal makes viewers reconnect too, and may be enough.
+  if (is_withdrawing() && context_.get_time() - ladder_.get_change_time() < 2 * kSettleDuration)
+    return Load::kBusy;
   if (has_load() && triggers_.get_local_pressure() >= kLateQueuePressure &&
       triggers_.get_pressure(Trigger::kBarriers) >= kLateBarrierPressure) {
     return Load::kLate;
@@ -521,8 +543,17 @@ void OverloadManager::update_peaks(Duration interval) {
 void OverloadManager::update_audience_limits(const ResourceSample& sample, Duration interval) {
   const MonotonicTime now = context_.get_time();
   const double viewer_count = demand_.count_viewers();
-  join_limiter_.add_sample(now, get_delay_ratio(), held_delay_ratio_, viewer_count);
+  // The queue is short only because connections are dropped, and the viewers among those come
+  // first.
+  const double min_delay_ratio = connection_limiter_.is_limiting() ? 1 : 0;
+  join_limiter_.add_sample(now, std::max(get_delay_ratio(), min_delay_ratio), held_delay_ratio_,
+                           viewer_count);
   audience_limiter_.add_sample(now, sample.viewer_orders, admission_total_, classify_load());
+  connection_limiter_.add_sample(
+      now, {.congestion_delay = context_.get_link(context_.get_node_id()).congestion_delay,
+            .dropped_total = sample.dropped_syn_total,
+            .viewer_count = viewer_count,
+            .has_load = viewer_connection_count_ >= kMinConnectionCount});
   if (get_delay_ratio() < kMaxRejoinDelayRatio) {
     rejoins_.add_tokens(kRejoinShare * viewer_count * to_seconds(interval));
   }

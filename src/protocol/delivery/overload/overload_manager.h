@@ -9,6 +9,7 @@
 
 #include "delivery/admission/join_forecast.h"
 #include "delivery/overload/audience_limiter.h"
+#include "delivery/overload/connection_limiter.h"
 #include "delivery/overload/cpu_limiter.h"
 #include "delivery/overload/demand_meter.h"
 #include "delivery/overload/handshake_limiter.h"
@@ -44,6 +45,7 @@ class OverloadManager {
     double egress_limit_bps = 0;
     double cpu_limit_cores = 0;
     double join_share = 0;
+    double connection_share = 1;
     double handshake_limit = 0;
     bool is_short_of_cpu = false;
     bool deflects_viewers = false;
@@ -86,8 +88,9 @@ class OverloadManager {
   // record_remote_admission refills, so a full fleet refuses joins without messages.
   [[nodiscard]] bool admit_remote_request();
   void record_remote_admission();
-  // Call before subscribing to a channel that the node does not carry.
+  // Call before subscribing to a channel that the node does not carry, for a peer or for a viewer.
   [[nodiscard]] bool admit_channel(const pb::ChannelConfig& config);
+  [[nodiscard]] bool admit_viewer_channel(const pb::ChannelConfig& config);
   // Call before subscribing to the segments of log `number`.
   [[nodiscard]] bool admit_rendition(const pb::ChannelConfig& config, LogNumber number);
   // Returns whether a segment of `size` bytes that has left its playlist may be served. While
@@ -126,6 +129,8 @@ class OverloadManager {
 
   // 0 unless the node has enough viewers or streams that shedding them could shorten a queue.
   [[nodiscard]] double get_queue_pressure() const;
+  [[nodiscard]] double get_stream_pressure() const;
+  [[nodiscard]] bool refuse_stream();  // Counts it, and returns false.
   [[nodiscard]] bool has_load() const;
   [[nodiscard]] double get_delay_ratio() const;
   [[nodiscard]] double get_forecast_utilization() const;
@@ -173,6 +178,8 @@ class OverloadManager {
   AudienceLimiter audience_limiter_;
   JoinRateLimiter join_limiter_;
   TokenBucket rejoins_{/*capacity=*/8, /*tokens_per_second=*/1};
+  TokenBucket stray_channels_{/*capacity=*/16, /*tokens_per_second=*/0.3};
+  ConnectionLimiter connection_limiter_;
   CpuLimiter cpu_limiter_;
   HandshakeLimiter handshake_limiter_;
   TokenBucket remote_requests_{/*capacity=*/32, /*tokens_per_second=*/4};
