@@ -105,6 +105,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "etcd refuses writes, so channel changes and repair have stopped"
+      - alert: VmeshWebhookFailing
+        expr: max by (webhook) (vmesh_webhook_up) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The receiver of {{ $labels.webhook }} does not accept events"
       - alert: VmeshCredentialsExpiring
         expr: vmesh_credentials_expiry_time_seconds - time() < 30 * 86400
         labels: {severity: warning}

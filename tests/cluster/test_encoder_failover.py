@@ -133,6 +133,11 @@ def test_channel_show_warns_of_two_main_publishers(cluster, channel, clip_path, 
                "the warning")
 
 
+def list_session_events(cluster):
+    events = cluster.run_json_command("events")["events"]
+    return [event["type"] for event in events if event["type"].startswith("session.")]
+
+
 def start_tee(run_ffmpeg, channel, main, backup, backup_protocol="rtmp"):
     container = "flv" if backup_protocol == "rtmp" else "mpegts"
     outputs = [f"[f=flv]{format_url('rtmp', main, channel)}",
@@ -160,6 +165,7 @@ def test_backup_stays_on_air_after_the_main_returns(cluster, channel, clip_path,
     segment_count = cluster.show_channel("final")["renditions"]["source"]["next_sequence"] + 2
     check_seamless(recorder.fetch_until(segment_count - 1)[:segment_count], 20 * segment_count)
     assert cluster.show_channel("final")["ingest"] == backup["id"]
+    assert wait_until(lambda: list_session_events(cluster), "the start") == ["session.started"]
 
 
 @pytest.mark.parametrize("backup_protocol, fault", [("rtmp", "partition"), ("srt", "kill")])
@@ -198,4 +204,6 @@ def test_independent_backup_takes_over_from_a_killed_encoder(cluster, channel, c
     last = fetch_playlist(viewer, "final/72p", sequence)[-1]
     indexes = decode_indexes(join_segments([last]))
     assert last.discontinuity_sequence == 1
+    expected = ["session.started", "session.ended", "session.started"]
+    wait_until(lambda: list_session_events(cluster) == expected, "the events of both sessions")
     assert indexes == list(range(indexes[0], indexes[0] + 60))

@@ -41,9 +41,10 @@ TEST_F(EventStoreTest, StoresOneProblemOnceFromThreeReplicas) {
   EXPECT_THAT(list_types(), ElementsAre(kStart, kRefusal, kDegradation, kRecovery));
 }
 
-TEST_F(EventStoreTest, ClockThatIsAheadHidesNoRecovery) {
-  append_events({create_event(kStart, 1), create_event(kDegradation, 1, 3'600'000)});
-  EXPECT_EQ(append_events({create_event(kRecovery, 1, 5000)}), 1);
+TEST_F(EventStoreTest, DelayedReportOfAResolvedProblemAddsNothing) {
+  append_events({create_event(kStart, 1), create_event(kDegradation, 1, 1000),
+                 create_event(kRecovery, 1, 5000)});
+  EXPECT_EQ(append_events({create_event(kDegradation, 1, 1100)}), 0);
 }
 
 TEST_F(EventStoreTest, EndOfASessionEndsItsDegradation) {

@@ -1,5 +1,6 @@
 #include "events/session_history.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "events/event_format.h"

@@ -11,6 +11,7 @@ using Json = nlohmann::json;
 using Kind = control::ControlRequest::Kind;
 
 constexpr Duration kCreationTimeout = 20s;
+constexpr std::uint32_t kMaxInputLagMs = 3000;
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kDeliveryTimeout = 60s;  // A request's timeout, and the longest retry delay.
 
@@ -18,6 +19,15 @@ std::size_t count_sent_frames(const SessionHistory& session) {
   std::size_t count = session.payloads.size();
   for (const auto& payloads : session.earlier_payloads) count = std::max(count, payloads.size());
   return count;
+}
+
+// An ingest node whose clock ran fast measures a lag that lasts until the session ends.
+bool is_input_lagging(const Cluster& cluster, const std::string& channel) {
+  const pb::ChannelConfig& config = cluster.get_channels().at(channel);
+  const pb::NodeReport report = cluster.get_node(config.membership().replicas(0)).create_report();
+  return std::ranges::any_of(report.replicas(), [&](const pb::ReplicaReport& replica) {
+    return replica.channel_id() == config.id() && replica.input().lag_ms() >= kMaxInputLagMs;
+  });
 }
 
 }  // namespace
@@ -139,6 +149,24 @@ void EventAudit::check_order(const Consumer& consumer, const Json& event,
 void EventAudit::check_prompt_starts() const {
   const std::string problem = find_missing_event(webhooks_[0]);
   require(problem.empty(), "P32", "without a fault: {}", problem);
+}
+
+void EventAudit::check_no_degradation() const {
+  for (const auto& [id, event] : poller_.events) {
+    require(event.at("type") != "channel.degraded", "P32", "without a problem: {}", event.dump());
+  }
+}
+
+void EventAudit::check_recovery() {
+  const auto is_stuck = [&](const auto& entry) {
+    return entry.second.is_degraded && !is_input_lagging(cluster_, entry.first);
+  };
+  const auto has_recovered = [&] {
+    return cluster_.get_store().get_restore_time() ||
+           std::ranges::none_of(poller_.channels, is_stuck);
+  };
+  require(environment_.run_until(has_recovered, kDeliveryTimeout), "P32",
+          "a channel in full service stays degraded");
 }
 
 std::string EventAudit::find_missing_event(const Consumer& consumer) const {

@@ -25,6 +25,10 @@ class EventAudit {
   void start_consumers();
   // Requires a cluster without faults so far, whose sessions began at least 2 s ago.
   void check_prompt_starts() const;
+  // Requires a cluster whose faults so far were too short to be a problem.
+  void check_no_degradation() const;
+  // Requires a cluster in full service. No channel may stay degraded.
+  void check_recovery();
   // Call once no broadcaster is active. Ends the webhook's failures. Every consumer must come to
   // have every start and end.
   void check_completeness();

@@ -47,6 +47,7 @@ class Simulation {
     switch (scenario_.profile) {
       case Profile::kShortOutages:
         run_short_outages();
+        events_.check_no_degradation();
         break;
       case Profile::kSingleFault:
         run_single_fault();
@@ -100,6 +101,7 @@ class Simulation {
         wait_for_full_service();
         break;
     }
+    if (scenario_.profile != Profile::kSmallDisks) events_.check_recovery();
     signed_playback_.check_refusals();
     workload_.finish_sessions();
     workload_.fetch_retained_segments();

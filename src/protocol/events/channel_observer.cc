@@ -60,9 +60,10 @@ ChannelObserver::ChannelObserver(Context& context, const pb::ChannelConfig& conf
 
 void ChannelObserver::observe_replica(const log::ChannelReplica& replica) {
   observe_sessions(replica.get_logs()[kFrameLog]->get_records());
-  if (!is_open_ || !replica.is_active()) {
+  const pb::Membership& membership = replica.get_lifecycle().get_config().membership();
+  if (!replica.is_active() || !is_member(membership, context_.get_node_id())) {
     problem_change_time_ = context_.get_time();
-  } else if (last_event_.type() == Event::TYPE_SESSION_STARTED && last_event_.number() != 0) {
+  } else if (is_open_session(last_event_)) {
     observe_health(find_problem(replica));
   }
 }
@@ -80,8 +81,7 @@ void ChannelObserver::observe_sessions(const log::RecordLog& frames) {
   for (const Event& event : history.events()) {
     if (event.number() <= last_event_.number()) continue;
     add_event(last_event_ = event);
-    // A replica that has just started does not know what its predecessor reported.
-    is_degraded_ = previous ? std::optional(false) : std::nullopt;
+    is_degraded_ = false;
     problem_change_time_ = context_.get_time();
   }
 }
@@ -94,13 +94,7 @@ void ChannelObserver::observe_health(std::string_view problem) {
     return;
   }
   is_degraded_ = has_problem_;
-  Event event;
-  event.set_type(has_problem_ ? Event::TYPE_CHANNEL_DEGRADED : Event::TYPE_CHANNEL_RECOVERED);
-  event.set_unix_time_ms(context_.get_unix_time_ms());
-  event.set_session_epoch(last_event_.session_epoch());
-  event.set_session_id(last_event_.session_id());
-  event.set_cause(has_problem_ ? std::string(problem) : "resolved");
-  add_event(std::move(event));
+  add_event(create_health_event(last_event_, problem, context_.get_unix_time_ms()));
 }
 
 void ChannelObserver::add_refusal(const pb::IngestRefusal& refusal) {
@@ -122,13 +116,13 @@ void ChannelObserver::repeat_history(const log::ChannelReplica& replica) {
   const pb::SessionHistory history =
       derive_committed_history(replica.get_logs()[kFrameLog]->get_records());
   header_.set_dropped_number(std::max(header_.dropped_number(), history.dropped_number()));
-  for (auto event = history.events().rbegin(); event != history.events().rend(); ++event) {
-    if (event->number() <= stored_number_) events_.push_front(*event);
-  }
+  const auto& events = history.events();
+  events_.insert(events_.begin(), events.begin(),
+                 std::ranges::upper_bound(events, stored_number_, {}, &Event::number));
   first_index_ += events_.size() + 1;  // Above every end_index so far.
   stored_number_ = 0;
   has_unsent_events_ = has_events();
-  is_degraded_.reset();
+  is_degraded_ = false;
 }
 
 void ChannelObserver::add_event(Event event) {

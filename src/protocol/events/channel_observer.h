@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "delivery/relay/token_bucket.h"
+#include "events/event_types.h"
 #include "log/channel_replica.h"
 
 namespace vmesh::events {
@@ -22,6 +23,10 @@ class ChannelObserver {
   // Queues the confirmed events of `replica` again, because the store may have lost them.
   void repeat_history(const log::ChannelReplica& replica);
 
+  // True if a session is open, and this replica sees no problem.
+  [[nodiscard]] bool is_healthy() const {
+    return is_open_session(last_event_) && !has_problem_ && !is_degraded_;
+  }
   [[nodiscard]] bool has_events() const { return !events_.empty(); }
   // True if the last create_report lacked an event.
   [[nodiscard]] bool has_unsent_events() const { return has_unsent_events_; }
@@ -45,7 +50,7 @@ class ChannelObserver {
   bool is_open_ = false;         // At observed_commit_.
   pb::ChannelEvent last_event_;  // With a number.
   std::uint64_t stored_number_ = 0;
-  std::optional<bool> is_degraded_;  // As last queued. Unset if the session began before that.
+  bool is_degraded_ = false;  // As last queued for this session and era.
   bool has_problem_ = false;
   MonotonicTime problem_change_time_;
   delivery::TokenBucket refusal_budget_;

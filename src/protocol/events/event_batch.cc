@@ -14,11 +14,6 @@ using Event = pb::ChannelEvent;
 constexpr int kMaxReportEventCount = 2048;
 constexpr std::int64_t kMaxUnixTimeMs = std::int64_t{1} << 62U;
 
-bool is_health_event(const Event& event) {
-  return event.type() == Event::TYPE_CHANNEL_DEGRADED ||
-         event.type() == Event::TYPE_CHANNEL_RECOVERED;
-}
-
 // Copies only the known fields, and only names, so that the size of a stored event is bounded.
 Event create_stored_event(const pb::ChannelEventReport& report, Event event) {
   event.DiscardUnknownFields();
@@ -54,13 +49,11 @@ ChannelState& EventBatch::get_state(ChannelId channel_id) {
 
 bool EventBatch::add_report(const pb::ChannelEventReport& report) {
   const std::size_t previous_size = events_.size();
-  const auto& events = report.events();
-  for (auto event = events.begin(); event != events.end(); ++event) {
-    if (event->number() != 0) {
-      add_session_event(create_stored_event(report, *event), report.dropped_number());
+  for (const Event& event : report.events()) {
+    if (event.number() != 0) {
+      add_session_event(create_stored_event(report, event), report.dropped_number());
     } else {
-      add_notice(create_stored_event(report, *event),
-                 std::none_of(event + 1, events.end(), is_health_event));
+      add_notice(create_stored_event(report, event));
     }
   }
   return events_.size() > previous_size;
@@ -81,7 +74,7 @@ void EventBatch::add_session_event(Event event, std::uint64_t dropped_number) {
   append_event(event);
 }
 
-void EventBatch::add_notice(const Event& event, bool is_current) {
+void EventBatch::add_notice(const Event& event) {
   const ChannelState& state = get_state(event.channel_id());
   if (std::ranges::count(state.notice_ids, compute_event_id(event)) != 0) return;
   if (event.type() == Event::TYPE_PUBLISHER_REFUSED) {
@@ -89,10 +82,10 @@ void EventBatch::add_notice(const Event& event, bool is_current) {
     refusal_limiter_.add_refusal(event.unix_time_ms());
     return append_event(event);
   }
-  // Each replica reports its own view of one problem. No clock can hide the current state.
+  // Each replica reports its own view of one problem.
   if (state.is_open() && event.session_epoch() == state.stored.last_event().session_epoch() &&
       state.stored.degraded() != (event.type() == Event::TYPE_CHANNEL_DEGRADED) &&
-      (is_current || event.unix_time_ms() > state.stored.health_unix_time_ms())) {
+      event.unix_time_ms() > state.stored.health_unix_time_ms()) {
     append_event(event);
   }
 }

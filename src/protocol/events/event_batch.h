@@ -29,8 +29,7 @@ class EventBatch {
  private:
   [[nodiscard]] ChannelState& get_state(ChannelId channel_id);
   void add_session_event(pb::ChannelEvent event, std::uint64_t dropped_number);
-  // `is_current` says that its replica has seen no later change of the channel's health.
-  void add_notice(const pb::ChannelEvent& event, bool is_current);
+  void add_notice(const pb::ChannelEvent& event);
   void append_end(const pb::ChannelEvent& end);
   void append_event(const pb::ChannelEvent& event);
 

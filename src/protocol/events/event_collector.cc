@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/channel.h"
 #include "events/event_owner.h"
 
 namespace vmesh::events {
@@ -19,29 +20,51 @@ void EventCollector::handle_report(const NodeId& source, const pb::EventReport& 
   const control::StoreMirror& mirror = state_.get_mirror();
   if (!mirror.is_fresh() || !mirror.is_verified() || report.store_era() != mirror.get_era()) return;
   const bool is_forwarded = mirror.get_controllers().contains(source);
-  const NodeId owner = is_forwarded ? context_.get_id() : select_owner(state_, 0);
   pb::ControlMessage confirmation;
-  pb::ControlMessage forwarded;
-  for (const pb::ChannelEventReport& channel : report.channels()) {
+  std::vector<pb::ChannelEventReport> new_reports;
+  for (pb::ChannelEventReport channel : report.channels()) {
     if (!is_valid_report(channel)) continue;
-    if (!EventBatch(mirror.get_events()).add_report(channel)) {
+    if (!is_forwarded) remove_outdated_health(source, channel);
+    if (EventBatch(mirror.get_events()).add_report(channel)) {
+      new_reports.push_back(std::move(channel));
+    } else if (!is_forwarded) {
       pb::ChannelEventReport& entry = *confirmation.mutable_event_confirmation()->add_channels();
       entry.set_channel_id(channel.channel_id());
       entry.set_end_index(channel.end_index());
-    } else if (owner == context_.get_id()) {
-      queue_report(is_forwarded ? report.node() : source, channel);
-    } else {
-      *forwarded.mutable_event_report()->add_channels() = channel;
     }
   }
-  if (confirmation.has_event_confirmation() && !is_forwarded)
-    context_.send(source, std::move(confirmation));
-  if (forwarded.has_event_report()) {
-    forwarded.mutable_event_report()->set_store_era(report.store_era());
-    forwarded.mutable_event_report()->set_node(source);
-    context_.send(owner, std::move(forwarded));
+  if (confirmation.has_event_confirmation()) context_.send(source, std::move(confirmation));
+  if (is_forwarded) {
+    for (const pb::ChannelEventReport& channel : new_reports) queue_report(report.node(), channel);
+  } else {
+    route_reports(source, std::move(new_reports));
   }
   append_events();
+}
+
+// A former replica sees its peers as lost.
+void EventCollector::remove_outdated_health(const NodeId& node_id,
+                                            pb::ChannelEventReport& report) const {
+  const control::StoreIndex::Channel* stored = state_.get_index().find_channel(report.channel_id());
+  if (stored == nullptr || is_member(stored->entry->record.config().membership(), node_id)) return;
+  auto& events = *report.mutable_events();
+  events.erase(std::remove_if(events.begin(), events.end(), is_health_event), events.end());
+}
+
+void EventCollector::route_reports(const NodeId& origin_id,
+                                   std::vector<pb::ChannelEventReport> reports) {
+  if (reports.empty()) return;
+  const NodeId owner = select_owner(state_, 0);
+  if (owner == context_.get_id()) {
+    for (const pb::ChannelEventReport& report : reports) queue_report(origin_id, report);
+    return;
+  }
+  pb::ControlMessage message;
+  pb::EventReport& forwarded = *message.mutable_event_report();
+  forwarded.set_store_era(state_.get_mirror().get_era());
+  forwarded.set_node(origin_id);
+  for (pb::ChannelEventReport& report : reports) *forwarded.add_channels() = std::move(report);
+  context_.send(owner, std::move(message));
 }
 
 void EventCollector::queue_report(const NodeId& node_id, const pb::ChannelEventReport& report) {
@@ -107,6 +130,7 @@ void EventCollector::append_events() {
   const control::StoreMirror& mirror = state_.get_mirror();
   const MonotonicTime now = context_.get_time();
   if (orphan_throttle_.try_acquire(now, kOrphanScanInterval)) find_orphaned_sessions();
+  route_reports(context_.get_id(), recovery_monitor_.find_recoveries());
   const EventStore& store = mirror.get_events();
   if ((reports_.empty() && orphans_.empty()) || now < next_write_time_ ||
       !mirror.can_write_event_entry(store.get_open_page_key())) {

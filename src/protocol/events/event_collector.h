@@ -8,6 +8,7 @@
 
 #include "control/cluster_state.h"
 #include "events/event_batch.h"
+#include "events/recovery_monitor.h"
 
 namespace vmesh::events {
 
@@ -36,6 +37,9 @@ class EventCollector {
     MonotonicTime time;
   };
 
+  void remove_outdated_health(const NodeId& node_id, pb::ChannelEventReport& report) const;
+  // Passes `reports` to the controller that appends.
+  void route_reports(const NodeId& origin_id, std::vector<pb::ChannelEventReport> reports);
   void queue_report(const NodeId& node_id, const pb::ChannelEventReport& report);
   // Returns the record that has deleted or replaced the channel id of `event`, or null.
   [[nodiscard]] const pb::ChannelConfig* find_successor(const pb::ChannelEvent& event) const;
@@ -47,6 +51,7 @@ class EventCollector {
 
   control::ControllerContext& context_;
   control::ClusterState& state_;
+  RecoveryMonitor recovery_monitor_{context_, state_};
   std::list<QueuedReport> reports_;  // Oldest first.
   std::map<ReportKey, QueuedReport*> reports_by_key_;
   std::size_t queued_event_count_ = 0;

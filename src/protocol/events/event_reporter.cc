@@ -71,6 +71,14 @@ void EventReporter::send_reports() {
   if (message.has_control()) agent_.send_to_controller(message);
 }
 
+void EventReporter::fill_report(pb::NodeReport& report) const {
+  for (pb::ReplicaReport& replica : *report.mutable_replicas()) {
+    const auto observer = observers_.find(replica.channel_id());
+    replica.set_healthy(replica.active() && observer != observers_.end() &&
+                        observer->second.is_healthy());
+  }
+}
+
 void EventReporter::handle_confirmation(const pb::EventConfirmation& confirmation) {
   for (const pb::ChannelEventReport& report : confirmation.channels()) {
     const auto observer = observers_.find(report.channel_id());

@@ -20,6 +20,8 @@ class EventReporter {
   void handle_channel_change(ChannelId channel_id);
   void handle_refusal(ChannelId channel_id, const pb::IngestRefusal& refusal);
   void handle_confirmation(const pb::EventConfirmation& confirmation);
+  // Sets `healthy` of each replica.
+  void fill_report(pb::NodeReport& report) const;
 
  private:
   // Each returns null for a replica that has no events of its own.

@@ -44,11 +44,6 @@ void ChannelState::apply_event(const Event& event) {
   stored.set_health_unix_time_ms(event.unix_time_ms());
 }
 
-bool ChannelState::is_open() const {
-  return stored.last_event().number() != 0 &&
-         stored.last_event().type() == Event::TYPE_SESSION_STARTED;
-}
-
 std::int64_t RefusalLimiter::get_debt_ms(std::int64_t unix_time_ms) const {
   const std::int64_t debt_ms = std::max<std::int64_t>(refill_time_ms_ - unix_time_ms, 0);
   return debt_ms > 2 * kMaxRefusalDebtMs ? 0 : debt_ms;  // Only a wrong clock causes more.

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "control/store.h"
-#include "proto/events.pb.h"
+#include "events/event_types.h"
 
 namespace vmesh::events {
 
@@ -23,7 +23,7 @@ struct ChannelState {
   std::vector<std::uint64_t> notice_ids;  // Of its last events without a number.
 
   void apply_event(const pb::ChannelEvent& event);
-  [[nodiscard]] bool is_open() const;
+  [[nodiscard]] bool is_open() const { return is_open_session(stored.last_event()); }
 };
 
 // Limits the refusals of all channels, by their own timestamps, so that every controller decides

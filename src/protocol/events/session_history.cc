@@ -2,6 +2,7 @@
 
 #include "core/defects.h"
 #include "core/session_end.h"
+#include "events/event_types.h"
 
 namespace vmesh::events {
 namespace {
@@ -12,8 +13,7 @@ using Event = pb::ChannelEvent;
 enum Step : std::uint8_t { kReplacement, kStart, kEnd, kBroadcastEnd, kStepCount };
 
 bool is_open(const pb::SessionHistory& history) {
-  return !history.events().empty() &&
-         history.events().rbegin()->type() == Event::TYPE_SESSION_STARTED;
+  return !history.events().empty() && is_open_session(*history.events().rbegin());
 }
 
 }  // namespace

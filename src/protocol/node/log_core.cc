@@ -103,6 +103,7 @@ class LogCore::Services {
     pb::NodeReport report = delivery_report_;
     report.set_delivery_unavailable(is_delivery_port_silent_);
     replicas_.fill_report(report);
+    events_.fill_report(report);
     transcoders_.fill_report(report);
     report.set_process_token(context_.get_process_token());
     report.set_drained(drain_.is_drained());
