@@ -19,9 +19,9 @@ install(FILES ${examples} DESTINATION ${CMAKE_INSTALL_DOCDIR}/deploy)
 
 # Only the package has these: they name /usr and /etc.
 set(system COMPONENT system EXCLUDE_FROM_ALL)
-install(FILES node.toml controller.toml etcd.env DESTINATION share/vmesh ${system})
+install(FILES node.toml controller.toml etcd.env recorder.env DESTINATION share/vmesh ${system})
 install(DIRECTORY DESTINATION /etc/vmesh ${system})
-install(FILES vmesh-node.service vmesh-controller.service vmesh-etcd.service
+install(FILES vmesh-node.service vmesh-controller.service vmesh-etcd.service vmesh-recorder.service
         DESTINATION /lib/systemd/system ${system})
 
 set(CPACK_GENERATOR DEB)

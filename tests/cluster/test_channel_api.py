@@ -81,7 +81,7 @@ def test_bad_input_names_its_cause_and_changes_nothing(cluster, api):
         ('{"suspended": "true"}', "expected true or false"),
         ('{"transcode_min_viewers": 0}', "transcode_min_viewers=0"),
         ('{"transcode_min_viewers": 1e99}', "transcode_min_viewers="),
-        ('{"record": true}', "no recorder"),
+        ('{"record": "yes"}', "expected true or false"),
         ('{"codec": "synthetic"}', 'unknown field "codec"'),
         ('{"priority": "low", "ladder": [{"name": "big", "bitrate_bps": 5000}]}', "HEIGHTp"),
         ('{"ladder": ' + "[" * 5000 + "]" * 5000 + "}", "nested"),

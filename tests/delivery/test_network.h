@@ -114,6 +114,7 @@ class TestNetwork {
                           std::optional<Sequence> sequence = {},
                           const std::string& rendition = "720p",
                           const std::string& channel = "final");
+  RequestId send_request(const NodeId& node_id, ViewerRequest request);
   RequestId start_part_request(const NodeId& node_id, ViewerRequest::Kind kind, MediaId part);
   // Starts the requests of `viewer_count` viewers for the newest segment.
   void watch_segment(const NodeId& node_id, std::uint32_t viewer_count);
@@ -159,7 +160,6 @@ class TestNetwork {
     SendMessage send;
   };
 
-  RequestId send_request(const NodeId& node_id, ViewerRequest request);
   void execute_effects(const NodeId& node_id);
   void transmit_message(const NodeId& source, SendMessage send);
   void run_step();

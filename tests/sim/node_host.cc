@@ -15,7 +15,6 @@ constexpr Duration kMaxSlowFrameCost = 1200ms;
 constexpr Duration kMaxWakeupDelay = 200us;
 constexpr Duration kMaxLateWakeupDelay = 20ms;
 constexpr double kLateWakeupProbability = 0.02;
-constexpr std::int64_t kStartUnixTimeMs = 1'800'000'000'000;
 
 std::string_view get_input_name(const Input& input) {
   return std::visit(
@@ -58,6 +57,7 @@ void NodeHost::send_viewer_request(ViewerRequest request, ResponseCallback callb
     ViewerCall call = sent;
     try {
       call.request.is_authorized =
+          call.request.recorder_token.empty() &&
           access_gate_.check_request(call.request.channel, call.credentials, 0);
     } catch (const delivery::AccessError& error) {
       return answer_call(std::move(call), create_refusal(error));

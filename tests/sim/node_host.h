@@ -14,6 +14,8 @@
 
 namespace vmesh::sim {
 
+inline constexpr std::int64_t kStartUnixTimeMs = 1'800'000'000'000;
+
 class NodeHost;
 
 // Sees what happens inside the nodes.

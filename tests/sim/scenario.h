@@ -65,6 +65,7 @@ struct Scenario {
   bool loses_survivor = false;
   bool low_latency = false;
   bool has_signed_channels = false;
+  bool has_recorders = false;
   bool signs_channels_later = false;  // They are public at first.
   double node_cores = 4;
   // If not 0, the last channel is transcoded on demand, from this many viewers.

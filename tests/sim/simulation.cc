@@ -4,12 +4,14 @@
 
 #include "core/channel.h"
 #include "sim/channel_lifecycle.h"
+#include "sim/clip_viewer.h"
 #include "sim/cpu_quota.h"
 #include "sim/encoder_overload.h"
 #include "sim/event_audit.h"
 #include "sim/fault_injector.h"
 #include "sim/maintenance.h"
 #include "sim/priority_audit.h"
+#include "sim/recorders.h"
 #include "sim/second_failure.h"
 #include "sim/shared_bottleneck.h"
 #include "sim/signed_playback.h"
@@ -106,6 +108,7 @@ class Simulation {
     workload_.fetch_interrupted_parts();
     workload_.check_merged_playlists();
     workload_.set_limits({});
+    recorders_.check_recordings();
     if (scenario_.profile == Profile::kChannelLifecycle) {
       lifecycle_.check_ended_playlists();
       lifecycle_.check_deletion();
@@ -145,6 +148,8 @@ class Simulation {
     events_.start_consumers();
     workload_.create_channels();
     signed_playback_.start_changes();
+    recorders_.start_recorders();
+    if (scenario_.has_recorders) clip_viewer_.start_requests();
     // Their faults also hit the first acquisition.
     if (scenario_.profile == Profile::kChaos || scenario_.profile == Profile::kChannelLifecycle ||
         scenario_.profile == Profile::kEncoderOverload)
@@ -456,6 +461,8 @@ class Simulation {
   Maintenance maintenance_{cluster_, workload_};
   SharedBottleneck bottleneck_{cluster_, workload_, faults_};
   SignedPlayback signed_playback_{cluster_, history_, workload_, Random(random_).draw_bits()};
+  Recorders recorders_{cluster_, history_, workload_, Random(random_).draw_bits() + 1};
+  ClipViewer clip_viewer_{cluster_, history_, workload_, Random(random_).draw_bits() + 2};
   PriorityAudit priority_audit_{cluster_};
   EventAudit events_{cluster_, history_, ~Random(random_).draw_bits()};
 };
@@ -482,6 +489,9 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   scenario.has_signed_channels = seed % 3 == 0 && scenario.profile != Profile::kSmallDisks &&
                                  !options.runs_maintenance && !options.runs_cpu_quota &&
                                  scenario.profile != Profile::kSharedBottleneck;
+  // The others fill a resource exactly.
+  scenario.has_recorders = seed % 5 < 2 && scenario.profile != Profile::kSmallDisks &&
+                           !options.runs_cpu_quota && !options.runs_shared_bottleneck;
   scenario.signs_channels_later = seed % 2 == 0;
   scenario.loses_survivor = options.loses_survivor;
   environment.trace(TraceLevel::kEvents, "SCENARIO", "{}", format_scenario(scenario));

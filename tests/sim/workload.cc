@@ -43,6 +43,7 @@ std::string format_channel_request(const std::string& name, const Scenario& scen
       {"channel", name},
       {"ladder", ladder},
       {"divergent", true},
+      {"record", scenario.has_recorders},
       {"playback",
        scenario.has_signed_channels && !scenario.signs_channels_later ? "signed" : "public"},
       {"priority", kPriorityNames.at(select_priority_rank(name, scenario))},

@@ -285,7 +285,8 @@ void add_list_options(CLI::App& command, ChannelOptions& options) {
 void add_setting_options(CLI::App& command, Json& settings) {
   add_boolean_option(command, "--suspended", settings, "suspended",
                      "Refuse publishers and viewers");
-  add_boolean_option(command, "--record", settings, "record", "Not supported yet");
+  add_boolean_option(command, "--record", settings, "record",
+                     "Let `vmesh recorder` copy its broadcasts");
   const auto add_choice = [&](const char* key, const auto& names, const char* description) {
     command
         .add_option_function<std::string>(

@@ -21,6 +21,7 @@ void add_events_command(CLI::App& app);
 void add_webhook_command(CLI::App& app);
 void add_publish_command(CLI::App& app);
 void add_watch_command(CLI::App& app);
+void add_recorder_command(CLI::App& app);
 void add_fault_command(CLI::App& app);
 void add_credentials_command(CLI::App& app);
 void add_dashboard_command(CLI::App& app);

@@ -44,11 +44,12 @@ void add_issue_command(CLI::App& parent) {
   };
   const auto options = std::make_shared<Options>();
   CLI::App& command = *parent.add_subcommand(
-      "issue", "Issue the credentials of a process, an administrator or a backend");
+      "issue", "Issue the credentials of a process, an administrator, a backend or a recorder");
   command
       .add_option("role", options->role,
-                  "What the holder may do. A backend manages only channels and playback")
-      ->check(CLI::IsMember({"node", "controller", "etcd", "admin", "backend"}))
+                  "What the holder may do. A backend manages only channels and playback, and a "
+                  "recorder only reads recorded channels")
+      ->check(CLI::IsMember({"node", "controller", "etcd", "admin", "backend", "recorder"}))
       ->required();
   command.add_option("id", options->request.identity.id, "The process's id, or a person's name")
       ->required();

@@ -23,6 +23,7 @@ int main(int argc, char** argv) {
   vmesh::cli::add_webhook_command(app);
   vmesh::cli::add_publish_command(app);
   vmesh::cli::add_watch_command(app);
+  vmesh::cli::add_recorder_command(app);
   vmesh::cli::add_dashboard_command(app);
   vmesh::cli::add_fault_command(app);
   vmesh::cli::add_credentials_command(app);

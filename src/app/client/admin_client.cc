@@ -177,6 +177,18 @@ Json AdminClient::list_channels(const std::string& filter) const {
   });
 }
 
+net::ClientResponse AdminClient::fetch_recorded_channels(const std::string& prefix) const {
+  net::ClientResponse incomplete;
+  net::ClientResponse response = net::send_hedged_request(
+      controllers_, restrict_servers({.target = "/v1/recorded-channels?prefix=" + prefix}),
+      kHedgeDelay, [&](const net::ClientResponse& candidate) {
+        if (!is_ok(candidate)) return false;
+        incomplete = candidate;
+        return candidate.body.find(R"("is_complete":true)") != std::string::npos;
+      });
+  return is_ok(incomplete) ? incomplete : response;
+}
+
 void AdminClient::delete_channel(const std::string& name) const {
   send_mutation({.method = "DELETE", .target = "/v1/channels/" + name});
 }
@@ -385,7 +397,9 @@ net::ClientResponse AdminClient::find_best_overview(int (*get_rank)(const Json& 
 net::ClientRequest AdminClient::restrict_servers(net::ClientRequest request,
                                                  security::Role role) const {
   request.server_role = role;
-  if (!is_backend()) request.revoked_ids = revoked_ids_->get_ids(controllers_);
+  if (get_identity().role == security::Role::kAdmin) {
+    request.revoked_ids = revoked_ids_->get_ids(controllers_);
+  }
   return request;
 }
 

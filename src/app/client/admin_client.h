@@ -51,6 +51,8 @@ class AdminClient {
   [[nodiscard]] Json list_channels(const std::string& filter = {}) const;
   // Returns the one page of GET /v1/channels?`query`.
   [[nodiscard]] Json get_channel_page(const std::string& query) const;
+  // GET /v1/recorded-channels, from a controller with a complete list if one answers. Never throws.
+  [[nodiscard]] net::ClientResponse fetch_recorded_channels(const std::string& prefix) const;
   void delete_channel(const std::string& name) const;
   void end_broadcast(const std::string& name) const;
   void recover_channel(const std::string& name) const;

@@ -115,6 +115,7 @@ void ControllerServer::add_routes() {
   add_control_route("GET", "/v1/webhooks", Kind::kListWebhooks, Access::kBackend);
   add_control_route("DELETE", "/v1/webhooks/*", Kind::kDeleteWebhook, Access::kBackend);
   add_control_route("GET", "/v1/cluster", Kind::kGetCluster);
+  add_control_route("GET", "/v1/recorded-channels", Kind::kListRecordedChannels, Access::kRecorder);
   add_control_route("GET", "/v1/primaries", Kind::kListPrimaries);
   add_control_route("POST", "/v1/lifecycle", Kind::kSetLifecycle);
   add_control_route("GET", "/v1/backup", Kind::kGetBackup);

@@ -39,6 +39,12 @@ std::uint32_t get_name_generation(const pb::ChannelConfig& config, LogNumber num
          get_generation_offset(config, number, merge_number);
 }
 
+std::uint32_t get_source_generation(const pb::ChannelConfig& config,
+                                    const pb::LiveEdge& live_edge) {
+  return live_edge.broadcast().number() +
+         get_generation_offset(config, kSourceLog, live_edge.merge_number());
+}
+
 std::uint32_t get_merge_number(const pb::ChannelConfig& config, LogNumber number, Epoch epoch,
                                MediaId next_part) {
   for (const pb::Merge& merge : config.merges()) {

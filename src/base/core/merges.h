@@ -32,6 +32,11 @@ namespace vmesh {
                                                 const pb::Checkpoint& checkpoint,
                                                 std::uint32_t merge_number);
 
+// Returns the generation of the source rendition's name that belongs to the current name of any
+// log.
+[[nodiscard]] std::uint32_t get_source_generation(const pb::ChannelConfig& config,
+                                                  const pb::LiveEdge& live_edge);
+
 // Returns the number of the last merge that renames the output of a record of log `number`, after
 // which `next_part` is the first unlisted part.
 [[nodiscard]] std::uint32_t get_merge_number(const pb::ChannelConfig& config, LogNumber number,

@@ -1,11 +1,13 @@
 #include "http/request.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/beast/http/basic_parser.hpp>
 #include <boost/beast/http/rfc7230.hpp>
 #include <charconv>
 
 #include "core/channel.h"
+#include "core/rfc3339.h"
 #include "delivery/access/session.h"
 
 namespace vmesh::http {
@@ -128,9 +130,47 @@ PartIndex limit_part_index(std::uint64_t index) {
   return std::min<std::uint64_t>(index, 2 * kMaxPartCount);
 }
 
+std::optional<std::string_view> find_parameter(std::string_view query, std::string_view name) {
+  while (!query.empty()) {
+    std::string_view value = take_token(query, '&');
+    if (take_token(value, '=') == name) return value;
+  }
+  return std::nullopt;
+}
+
+std::int64_t parse_time(std::string_view name, std::optional<std::string_view> value) {
+  std::string text(value.value_or("").substr(0, kMaxQuotedSize));
+  boost::ireplace_all(text, "%3A", ":");
+  boost::ireplace_all(text, "%2B", "+");
+  if (const std::optional<std::int64_t> time_ms = parse_rfc3339(text)) return *time_ms;
+  throw RequestError(400, {"bad_request", "{}={}, expected an RFC 3339 time such as {}", name, text,
+                           "2027-01-10T14:30:00Z"});
+}
+
+std::optional<ClipQuery> parse_clip_times(std::string_view query) {
+  const auto start = find_parameter(query, "start");
+  const auto end = find_parameter(query, "end");
+  if (!start && !end) return std::nullopt;
+  const ClipQuery clip{parse_time("start", start), parse_time("end", end)};
+  if (clip.start_ms < clip.end_ms) return clip;
+  throw RequestError(400, {"bad_request", "end={}, expected a time after start={}",
+                           end.value_or(""), start.value_or("")});
+}
+
+std::optional<ClipQuery> parse_clip_sequences(std::string_view query) {
+  std::optional<std::string_view> value = find_parameter(query, kClipParameterName);
+  if (!value) return std::nullopt;
+  const std::uint64_t first = parse_directive(kClipParameterName, take_token(*value, '-'));
+  const std::uint64_t last = parse_directive(kClipParameterName, *value);
+  if (first <= last) return ClipQuery{.first_sequence = first, .last_sequence = last};
+  throw RequestError(400, {"bad_request", "clip={}-{}, expected ascending numbers", first, last});
+}
+
 Resource parse_playlist_query(Resource resource, std::string_view query) {
   RewindQuery rewind;
-  bool has_rewind = false;
+  rewind.clip = resource.kind == ViewerRequest::Kind::kJoin ? parse_clip_times(query)
+                                                            : parse_clip_sequences(query);
+  bool has_rewind = rewind.clip.has_value();
   while (!query.empty()) {
     std::string_view value = take_token(query, '&');
     resource.omits_parts |= value == kNoPartsParameter;
@@ -162,6 +202,10 @@ std::optional<Resource> match_channel_path(std::string_view channel, std::string
     return parse_playlist_query({Kind::kJoin, channel, {}, std::nullopt, query}, query);
   }
   if (path == "steering.json") return Resource{Kind::kSteering, channel, {}, std::nullopt, query};
+  if (path == "catalog.json") {
+    return Resource{
+        Kind::kCatalog, channel, {}, std::nullopt, find_parameter(query, "known").value_or("")};
+  }
   const std::string_view rendition = take_token(path, '/');
   if (!is_valid_rendition(rendition)) return std::nullopt;
   if (path == "playlist.m3u8") {
@@ -192,7 +236,14 @@ std::optional<Resource> match_path(std::string_view path, std::string_view query
   const std::string_view session =
       path.starts_with(delivery::kSessionPrefix) ? take_token(path, '/') : std::string_view();
   std::optional<Resource> resource = match_channel_path(channel, path, query);
-  if (resource) resource->session = session;
+  if (!resource) return std::nullopt;
+  resource->session = session;
+  using Kind = ViewerRequest::Kind;
+  if (resource->kind == Kind::kCatalog || resource->kind == Kind::kSegment ||
+      resource->kind == Kind::kInitialization) {
+    resource->recorder_token =
+        find_parameter(query, "recorder").value_or("").substr(0, kMaxQuotedSize);
+  }
   return resource;
 }
 
@@ -224,7 +275,7 @@ Resource get_resource(const ViewerRequest& request) {
   return {request.kind,        request.channel,        request.rendition,   request.sequence,
           request.query,       request.fragmented_mp4, request.secure,      request.part_index,
           request.omits_parts, request.rewind,         request.is_relative, request.is_authorized,
-          request.is_playing};
+          request.is_playing,  request.recorder_token};
 }
 
 Resource parse_resource(std::string_view target) {

@@ -69,8 +69,9 @@ struct Resource {
   bool omits_parts = false;
   std::optional<RewindQuery> rewind;
   bool is_relative = false;
-  bool is_authorized = false;  // Not part of the target: ViewerAccess sets it.
-  bool is_playing = false;     // Like `secure`.
+  bool is_authorized = false;         // Not part of the target: ViewerAccess sets it.
+  bool is_playing = false;            // Like `secure`.
+  std::string_view recorder_token{};  // Of a catalog, a segment or an initialization segment.
   // Only the connection uses these.
   std::string_view admitting_node;
   std::string_view session;               // The path's component, with its prefix.

@@ -14,12 +14,15 @@ constexpr Duration kReloadBatchInterval = 100ms;
 constexpr Duration kPollBatchInterval = 200ms;
 
 // The response to a join or a steering request is a decision for one viewer.
-bool is_shareable(Kind kind) { return kind != Kind::kJoin && kind != Kind::kSteering; }
+bool is_shareable(Kind kind) {
+  return kind != Kind::kJoin && kind != Kind::kSteering && kind != Kind::kCatalog;
+}
 
 ContentKind get_content_kind(const Resource& resource) {
   if (resource.kind == Kind::kJoin)
     return resource.is_relative ? ContentKind::kRelativeJoin : ContentKind::kJoin;
-  if (resource.kind == Kind::kSteering) return ContentKind::kSteering;
+  if (resource.kind == Kind::kSteering || resource.kind == Kind::kCatalog)
+    return ContentKind::kSteering;
   if (resource.kind == Kind::kInitialization || resource.fragmented_mp4) return ContentKind::kMp4;
   if (resource.kind == Kind::kSegment) return ContentKind::kSegment;
   return resource.sequence ? ContentKind::kBlockingPlaylist : ContentKind::kPlaylist;
@@ -73,21 +76,23 @@ ResponsePointer RequestCoalescer::submit_request(const Resource& resource, Waite
   const bool is_shared =
       entry != pending_by_key_.end() && !(entry->second->issued && is_routine_poll(resource));
   if (!is_shared && pending_.size() >= options_.max_pending_count) return overloaded_response_;
-  PendingRequest& pending = is_shared ? *entry->second
-                                      : add_pending({.kind = resource.kind,
-                                                     .channel = std::string(resource.channel),
-                                                     .rendition = std::string(resource.rendition),
-                                                     .sequence = resource.sequence,
-                                                     .secure = resource.secure,
-                                                     .query = std::string(resource.query),
-                                                     .fragmented_mp4 = resource.fragmented_mp4,
-                                                     .part_index = resource.part_index,
-                                                     .omits_parts = resource.omits_parts,
-                                                     .rewind = resource.rewind,
-                                                     .is_relative = resource.is_relative,
-                                                     .is_authorized = resource.is_authorized,
-                                                     .is_playing = resource.is_playing},
-                                                    now);
+  PendingRequest& pending =
+      is_shared ? *entry->second
+                : add_pending({.kind = resource.kind,
+                               .channel = std::string(resource.channel),
+                               .rendition = std::string(resource.rendition),
+                               .sequence = resource.sequence,
+                               .secure = resource.secure,
+                               .query = std::string(resource.query),
+                               .fragmented_mp4 = resource.fragmented_mp4,
+                               .part_index = resource.part_index,
+                               .omits_parts = resource.omits_parts,
+                               .rewind = resource.rewind,
+                               .is_relative = resource.is_relative,
+                               .is_authorized = resource.is_authorized,
+                               .is_playing = resource.is_playing,
+                               .recorder_token = std::string(resource.recorder_token)},
+                              now);
   (pending.issued ? pending.late_waiters : pending.waiters).push_back(waiter);
   if (pending.issued) pending.late_arrival_times.push_back(now);
   if (pending.issued && is_blocking_reload(pending.request)) {
@@ -212,6 +217,14 @@ const std::string& RequestCoalescer::format_key(const Resource& resource) {
   if (resource.rewind) key_.append(1, resource.rewind->is_delta ? 'd' : 'r');
   if (resource.rewind && resource.rewind->merge_number != 0) {
     key_.append(std::to_string(resource.rewind->merge_number));
+  }
+  if (resource.rewind && resource.rewind->clip) {
+    const ClipQuery& clip = *resource.rewind->clip;
+    key_.append(fmt::format("c{}-{}.", clip.first_sequence, clip.last_sequence));
+  }
+  if (!resource.recorder_token.empty()) {
+    key_.append(1, 't').append(1, static_cast<char>(resource.recorder_token.size()));
+    key_.append(resource.recorder_token);
   }
   if (resource.kind == Kind::kInitialization) key_.append(resource.query);
   return key_;

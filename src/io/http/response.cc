@@ -148,7 +148,7 @@ ResponsePointer render_response(const ViewerRequest& request, const ViewerRespon
     }
     return rendered;
   }
-  if (response.policy) {
+  if (response.policy || !request.recorder_token.empty()) {
     rendered->fields += get_private_fields(kind);
   } else {
     rendered->fields += get_content_fields(kind);

@@ -36,6 +36,7 @@ void ViewerAccess::set_credentials(std::string_view target, const Resource& reso
 ResponsePointer ViewerAccess::check_request(delivery::AccessGate& gate, std::string_view target,
                                             Resource& resource) {
   set_credentials(target, resource);
+  if (!resource.recorder_token.empty()) return nullptr;  // The core checks it.
   delivery::ViewerCredentials no_credentials;
   delivery::ViewerCredentials& credentials = state_ ? state_->credentials : no_credentials;
   try {

@@ -158,20 +158,23 @@ class Session : public std::enable_shared_from_this<Session> {
   // Runs for each request, so a revocation also applies to open connections.
   [[nodiscard]] std::optional<AdminReply> find_refusal(Access access) const {
     if (access == Access::kPublic) return std::nullopt;
-    const bool accepts_backend = access == Access::kBackend;
+    const security::Role role = access == Access::kBackend    ? security::Role::kBackend
+                                : access == Access::kRecorder ? security::Role::kRecorder
+                                                              : security::Role::kAdmin;
+    const std::string role_name(format_role(role));
+    const bool needs_admin = access == Access::kAdmin;
     const security::Identity* identity = stream_.find_peer_identity();
     if (identity == nullptr) {
       return create_error_reply(
           401, "unauthenticated",
           fmt::format("this path requires HTTPS with the client certificate of an administrator{}",
-                      accepts_backend ? " or a backend" : ""));
+                      needs_admin ? "" : " or a " + role_name));
     }
-    if (identity->role != security::Role::kAdmin &&
-        !(accepts_backend && identity->role == security::Role::kBackend)) {
+    if (identity->role != security::Role::kAdmin && identity->role != role) {
       return create_error_reply(
           403, "forbidden",
           fmt::format("the certificate has {}, expected role=admin{}", format_identity(*identity),
-                      accepts_backend ? " or role=backend" : ""));
+                      needs_admin ? "" : " or role=" + role_name));
     }
     if (options_.revocations != nullptr && options_.revocations->contains(identity->id)) {
       return create_error_reply(403, "revoked", fmt::format("id={} is revoked", identity->id));

@@ -34,8 +34,9 @@ struct AdminReply {
 // Whose certificate a route accepts.
 enum class Access : std::uint8_t {
   kAdmin,
-  kBackend,  // A backend's or an administrator's.
-  kPublic,   // It needs none.
+  kBackend,   // A backend's or an administrator's.
+  kRecorder,  // A recorder's or an administrator's.
+  kPublic,    // It needs none.
 };
 
 // Returns a reply with the body {"code", "message"}.

@@ -60,7 +60,8 @@ class Transfer {
       set_option(CURLOPT_USERNAME, signature->access_key_id.c_str());
       set_option(CURLOPT_PASSWORD, signature->secret_access_key.c_str());
     }
-    request_.headers.emplace_back("Expect:");  // Saves a round trip before a large body.
+    // Saves a round trip before a large body. libcurl 7.88 would sign the header that it omits.
+    if (!request_.aws_signature) request_.headers.emplace_back("Expect:");
     for (const std::string& header : request_.headers) {
       headers_.reset(curl_slist_append(headers_.release(), header.c_str()));
     }

@@ -14,8 +14,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array<std::string_view, 5> kRoleNames = {"node", "controller", "etcd", "admin",
-                                                        "backend"};
+constexpr std::array<std::string_view, 6> kRoleNames = {"node",  "controller", "etcd",
+                                                        "admin", "backend",    "recorder"};
 
 CredentialPaths get_authority_paths(const fs::path& directory, TrustDomain domain) {
   const fs::path certificate_file = get_credential_files(directory, domain).authority_file;

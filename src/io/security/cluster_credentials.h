@@ -12,7 +12,7 @@
 
 namespace vmesh::security {
 
-enum class Role : std::uint8_t { kNode, kController, kEtcd, kAdmin, kBackend };
+enum class Role : std::uint8_t { kNode, kController, kEtcd, kAdmin, kBackend, kRecorder };
 
 [[nodiscard]] std::string_view format_role(Role role);
 [[nodiscard]] std::optional<Role> parse_role(std::string_view text);

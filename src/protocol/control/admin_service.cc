@@ -9,6 +9,7 @@
 #include "control/channel_inspector.h"
 #include "control/channel_request.h"
 #include "control/playback_request.h"
+#include "control/recorded_channels.h"
 #include "core/channel.h"
 #include "events/event_api.h"
 
@@ -50,7 +51,7 @@ void AdminService::handle_request(ControlRequest request) {
                kind == Kind::kRecoverChannel || kind == Kind::kEndBroadcast) {
       check_name("channel", operation.request.channel);
     } else if (kind == Kind::kListChannels || kind == Kind::kListPrimaries ||
-               kind == Kind::kGetBackup) {
+               kind == Kind::kListRecordedChannels || kind == Kind::kGetBackup) {
       operation.page = parse_page_request(operation.request.query);
     } else if (kind == Kind::kRevokeViewers) {
       check_name("channel", operation.request.channel);
@@ -276,6 +277,11 @@ std::optional<AdminReply> AdminService::advance_operation(AdminOperation& operat
                    "this controller reads a second etcd cluster (cluster_id={:x}), which the "
                    "nodes do not use; correct its etcd_endpoints, or ask another controller",
                    mirror.get_store_id()));
+  }
+  if (request.kind == Kind::kListRecordedChannels) {  // A recorder can start without etcd.
+    if (!is_current && age < kStatusBarrierTimeout) return std::nullopt;
+    const bool is_complete = is_current && mirror.is_verified() && !verifier_.is_bootstrapping();
+    return AdminReply{200, format_recorded_channels(mirror, operation.page, is_complete)};
   }
   if (!is_current && !can_place_early(operation)) {
     if (age < kBarrierTimeout) return std::nullopt;

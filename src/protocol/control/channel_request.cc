@@ -217,9 +217,7 @@ void parse_settings(const Json& request, pb::ChannelConfig& config) {
   config.set_transcode_min_viewers(parse_min_viewers(get_field(request, "transcode_min_viewers")));
   config.set_playback(parse_choice<pb::Playback>(request, "playback", kPlaybackNames));
   config.set_suspended(parse_flag(request, "suspended"));
-  if (parse_flag(request, "record")) {
-    throw Error("unsupported", "record=true, expected false: this release has no recorder");
-  }
+  config.set_record(parse_flag(request, "record"));
   config.set_low_latency(parse_flag(request, "low_latency"));
   const bool is_h264 = config.codec() == pb::CODEC_H264;
   config.add_renditions()->set_name(std::string(kSourceRenditionName));

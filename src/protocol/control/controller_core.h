@@ -51,6 +51,7 @@ struct ControlRequest {
     kEndBroadcast,
     kGetCluster,
     kListPrimaries,
+    kListRecordedChannels,
     kSetLifecycle,
     kGetBackup,
     kRestoreBackup,

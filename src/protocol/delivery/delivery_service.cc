@@ -6,8 +6,12 @@
 #include "core/digest.h"
 #include "core/merge_archive.h"
 #include "core/merges.h"
+#include "core/recorder_token.h"
 #include "core/rendition_names.h"
+#include "delivery/access/access_error.h"
 #include "delivery/relay/messages.h"
+#include "delivery/serving/catalog.h"
+#include "delivery/serving/clip.h"
 #include "delivery/serving/responses.h"
 #include "delivery/serving/steering.h"
 
@@ -170,11 +174,21 @@ void DeliveryService::fill_report(pb::NodeReport& report) const { overload_.fill
 void DeliveryService::dispatch_request(const ViewerRequest& request,
                                        const pb::ChannelConfig& config,
                                        MonotonicTime arrival_time) {
+  if (request.kind == ViewerRequest::Kind::kCatalog || !request.recorder_token.empty()) {
+    return serve_recorder(request, config, arrival_time);
+  }
   if (!access_.admit_request(request, config)) return;
   overload_.register_ladder(config);
   if (request.kind == ViewerRequest::Kind::kInitialization && config.codec() == pb::CODEC_H264) {
     context_.emit(create_initialization_response(request));
     return;
+  }
+  if (request.rewind && request.rewind->clip) {
+    if (!overload_.is_refusing_rewind(config)) {
+      return serve_broadcasts(request, config, create_clip_response);
+    }
+    return context_.emit(create_error_response(request, kStatusUnavailable, "overloaded",
+                                               "the node is too busy for clips"));
   }
   if (request.kind == ViewerRequest::Kind::kSteering) {
     const SteeringPlanPointer plan = admission_.get_steering_plan(config);
@@ -194,6 +208,34 @@ void DeliveryService::dispatch_request(const ViewerRequest& request,
   serve_media(request, config, arrival_time);
 }
 
+void DeliveryService::serve_recorder(const ViewerRequest& request, const pb::ChannelConfig& config,
+                                     MonotonicTime arrival_time) {
+  if (!is_recorder_token(config, request.recorder_token)) {
+    return context_.emit(create_error_response(
+        request, kStatusForbidden, "invalid_recorder_token",
+        "expected record=true, and the token that GET /v1/recorded-channels gives"));
+  }
+  overload_.register_ladder(config);
+  if (request.kind == ViewerRequest::Kind::kInitialization) {
+    return context_.emit(create_initialization_response(request));
+  }
+  if (request.kind != ViewerRequest::Kind::kCatalog) {
+    return serve_media(request, config, arrival_time);
+  }
+  serve_broadcasts(request, config, create_catalog_response);
+}
+
+void DeliveryService::serve_broadcasts(const ViewerRequest& request,
+                                       const pb::ChannelConfig& config,
+                                       BroadcastFormatter create_response) {
+  broadcast_reader_.read_broadcasts(config, [=, this](const auto* broadcasts) {
+    context_.emit(broadcasts != nullptr
+                      ? create_response(request, *broadcasts)
+                      : create_error_response(request, kStatusUnavailable, "unavailable",
+                                              "no quorum of replicas confirmed the live edge"));
+  });
+}
+
 void DeliveryService::serve_media(const ViewerRequest& request, const pb::ChannelConfig& config,
                                   MonotonicTime arrival_time) {
   // The replicas of an outdated generation would confirm that the name does not exist.
@@ -205,7 +247,7 @@ void DeliveryService::serve_media(const ViewerRequest& request, const pb::Channe
                               "this node has not learned of that generation of the channel"));
   }
   const pb::ChannelConfig* archive = find_archive(context_.get_directory(), config, request);
-  if (archive == nullptr && !admit_stream(request, config)) {
+  if (archive == nullptr && request.recorder_token.empty() && !admit_stream(request, config)) {
     context_.emit(create_error_response(
         request, kStatusUnavailable, "overloaded",
         "the node has no capacity for another stream; use a lower rendition or another node"));
@@ -294,6 +336,7 @@ void DeliveryService::handle_stream_change(Stream& stream,
                                            const std::vector<FetchResult>& results) {
   responder_.answer_held_requests(stream, results);
   variant_reader_.handle_change(stream.get_log_id().channel_id);
+  broadcast_reader_.handle_change(stream.get_log_id().channel_id);
 }
 
 }  // namespace vmesh::delivery

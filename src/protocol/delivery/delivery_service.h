@@ -6,6 +6,7 @@
 #include "delivery/relay/origin.h"
 #include "delivery/relay/peer_limiter.h"
 #include "delivery/relay/stream_table.h"
+#include "delivery/serving/broadcast_reader.h"
 #include "delivery/serving/media_responder.h"
 #include "delivery/serving/steering_snapshot.h"
 #include "log/saved_segments.h"
@@ -64,6 +65,13 @@ class DeliveryService {
  private:
   void dispatch_request(const ViewerRequest& request, const pb::ChannelConfig& config,
                         MonotonicTime arrival_time);
+  // A recorder's token replaces the channel's policy, and exempts it from shedding.
+  void serve_recorder(const ViewerRequest& request, const pb::ChannelConfig& config,
+                      MonotonicTime arrival_time);
+  using BroadcastFormatter = ViewerResponse (*)(const ViewerRequest&,
+                                                const std::vector<RetainedBroadcast>&);
+  void serve_broadcasts(const ViewerRequest& request, const pb::ChannelConfig& config,
+                        BroadcastFormatter create_response);
   void serve_media(const ViewerRequest& request, const pb::ChannelConfig& config,
                    MonotonicTime arrival_time);
   // Returns false if `request` would open a stream that the node has no capacity for.
@@ -86,6 +94,7 @@ class DeliveryService {
   AccessController access_{context_, streams_};
   MediaResponder responder_;
   VariantReader variant_reader_;
+  BroadcastReader broadcast_reader_{context_, streams_};
   AdmissionService admission_;
   PeerLimiter peer_limiter_;
   Throttle sweep_throttle_;

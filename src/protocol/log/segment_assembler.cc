@@ -131,6 +131,7 @@ void SegmentAssembler::add_ended_playlist(bool is_paused) {
   }
   pb::LiveEdge& ended = *live_edge_.add_ended();
   ended.set_generation(live_edge_.generation());
+  ended.set_source_generation(get_source_generation(get_config(), live_edge_));
   ended.set_paused(is_paused);
   if (!is_paused) ended.set_redirected_name_count(live_edge_.redirected_name_count());
   ended.set_first_sequence(live_edge_.first_sequence());
@@ -270,6 +271,7 @@ SegmentPointer SegmentAssembler::assemble_segment(const RecordLog& records) cons
   info.set_duration_us(chunk.segment_duration_us());
   info.set_discontinuity_sequence(checkpoint.discontinuity_sequence());
   info.set_unix_time_ms(chunk.cues().unix_time_ms());
+  info.set_input_time_ms(chunk.cues().input_time_ms());
   info.set_size(body.size());
   info.set_digest(compute_digest(body));
   set_policy_version(records, info);

@@ -48,6 +48,7 @@ bool continues_span(const pb::HistorySpan& span, const pb::HistorySpan& next) {
   const std::int64_t duration_us = get_duration_us(span);
   return span.discontinuity_sequence() == next.discontinuity_sequence() &&
          next.config().ByteSizeLong() == 0 &&
+         (span.input_time_us() != 0 || next.input_time_us() == 0) &&
          ((!has_date(span) && !has_date(next)) ||
           std::abs(span.date_us() + duration_us - next.date_us()) <= kMaxDateErrorUs);
 }
@@ -57,6 +58,9 @@ void remove_segments(History& history, std::int64_t count) {
   pb::HistorySpan& span = history[0];
   span.set_sequence(span.sequence() + count);
   if (has_date(span)) span.set_date_us(span.date_us() + count * span.durations_us(0));
+  if (span.input_time_us() != 0) {
+    span.set_input_time_us(span.input_time_us() + count * span.durations_us(0));
+  }
   span.set_segment_counts(0, span.segment_counts(0) - count);
   if (span.segment_counts(0) > 0) return;
   span.mutable_durations_us()->erase(span.durations_us().begin());
@@ -74,6 +78,7 @@ void append_to_history(History& history, const pb::SegmentInfo& info) {
   next.set_sequence(info.sequence());
   next.set_discontinuity_sequence(info.discontinuity_sequence());
   next.set_date_us(get_unix_time_ms(info) * 1000);
+  next.set_input_time_us(info.input_time_ms() * 1000);
   if (info.has_media()) {
     const pb::MediaConfig& config = info.media().config();
     *next.mutable_config() = has_last_config(history, config) ? pb::MediaConfig() : config;

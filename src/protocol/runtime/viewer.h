@@ -26,12 +26,24 @@ inline constexpr std::string_view kSiblingLocationPrefix = "../";
 // Its value is the node that admitted the viewer.
 inline constexpr std::string_view kAdmittingNodeParameterName = "node";
 
+// Its value is "FIRST-LAST".
+inline constexpr std::string_view kClipParameterName = "clip";
+
+// A join has the times, and a media playlist the numbers.
+struct ClipQuery {
+  std::int64_t start_ms = 0;  // Unix time.
+  std::int64_t end_ms = 0;    // Exclusive.
+  Sequence first_sequence = 0;
+  Sequence last_sequence = 0;
+};
+
 // The query of a media playlist that lists the retained segments.
 struct RewindQuery {
   Sequence first_sequence = 0;  // Not from the URL: the node sets it to omit expired segments.
   bool is_delta = false;        // _HLS_skip.
   // The last merge before the join. No viewer has seen under this URL what that merge lacks.
   std::uint64_t merge_number = 0;
+  std::optional<ClipQuery> clip{};
 };
 
 // See pb::PolicyVersion.
@@ -42,7 +54,14 @@ struct PolicyVersion {
 
 // Each request gets exactly one ViewerResponse, within 7 s.
 struct ViewerRequest {
-  enum class Kind : std::uint8_t { kJoin, kPlaylist, kSegment, kInitialization, kSteering };
+  enum class Kind : std::uint8_t {
+    kJoin,
+    kPlaylist,
+    kSegment,
+    kInitialization,
+    kSteering,
+    kCatalog
+  };
 
   RequestId request_id = 0;
   Kind kind = Kind::kJoin;
@@ -50,7 +69,8 @@ struct ViewerRequest {
   std::string rendition;             // As in the URL, such as "720p.2". Empty for kJoin.
   std::optional<Sequence> sequence;  // kSegment: the segment. kPlaylist: _HLS_msn.
   bool secure = false;               // The request arrived over HTTPS.
-  std::string query;  // kJoin, kSteering: the query, without "?". kInitialization: the file name.
+  // kJoin, kSteering: the query, without "?". kInitialization: the file name. kCatalog: `known`.
+  std::string query;
   bool fragmented_mp4 = false;  // kSegment: the URL ends in .m4s, not .seg.
   // kSegment: this request, and the rendition's segment requests that the server has shared since.
   std::uint32_t request_count = 1;
@@ -63,6 +83,8 @@ struct ViewerRequest {
   bool is_playing = false;  // kPlaylist: every viewer that waits has already requested a segment.
   // kPlaylist: the rendition's segment requests that the server has shared since its last report.
   std::uint32_t segment_request_count = 0;
+  // The request is a recorder's, if it is valid. See core/recorder_token.h.
+  std::string recorder_token{};
 };
 
 // The parts at the end of a media playlist. The defaults, for one without parts, ignore _HLS_part.

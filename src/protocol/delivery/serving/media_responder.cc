@@ -208,7 +208,9 @@ void MediaResponder::handle_request(const ViewerRequest& request, const pb::Chan
   const bool follows_live_edge =
       request.kind == ViewerRequest::Kind::kPlaylist ||
       (live_edge != nullptr && !is_before_window(*live_edge, request.sequence.value_or(0)));
-  if (is_withdrawn(config, name.number, overload_.get_withdrawn_count(config))) {
+  if (!request.recorder_token.empty()) {
+    stream.demand_notices();  // It is no audience, so it keeps no on-demand encoder running.
+  } else if (is_withdrawn(config, name.number, overload_.get_withdrawn_count(config))) {
     stream.cancel_segment_demand();
     stream.demand_notices();
   } else if (follows_live_edge && name.generation != kUnknownGeneration) {
@@ -320,7 +322,8 @@ MediaResponder::Decision MediaResponder::decide_response(HeldRequest& held, Stre
                                                          const std::vector<FetchResult>& results) {
   const pb::ChannelConfig& config =
       *context_.get_directory().find_channel(stream.get_log_id().channel_id);
-  if (config.suspended()) return create_challenge(held.request);
+  if (config.suspended() && held.request.recorder_token.empty())
+    return create_challenge(held.request);
   if (get_first_epoch(config) != held.first_epoch) {
     // held.ticket belongs to a stream that no longer exists.
     held = {held.request,    held.arrival_time, get_first_epoch(config),
@@ -524,7 +527,7 @@ MediaResponder::Decision MediaResponder::decide_segment(HeldRequest& held, Strea
     return decide_open_part(held, stream, {sequence, *request.part_index}, results);
   }
   if (live_edge != nullptr && !held.fetching && !held.is_rewind_admitted &&
-      is_before_window(*live_edge, sequence)) {
+      request.recorder_token.empty() && is_before_window(*live_edge, sequence)) {
     const pb::RenditionConfig& rendition = get_rendition(config, stream.get_log_id().number);
     held.is_rewind_admitted =
         overload_.admit_rewind(config, estimate_segment_size(rendition, *live_edge));

@@ -45,15 +45,37 @@ std::vector<Entry> list_entries(const log::History& history) {
   return entries;
 }
 
-std::string format_playlist(const pb::LiveEdge& live_edge, const RewindQuery& query,
-                            const pb::ChannelConfig& config) {
-  // A segment gets the tags and the date that it will have after it leaves the window.
+// A segment gets the tags and the date that it will have after it leaves the window.
+log::History create_full_history(const pb::LiveEdge& live_edge) {
   log::History history = live_edge.history();
   for (const pb::SegmentInfo& info : live_edge.window()) log::append_to_history(history, info);
-  const std::vector<Entry> entries = list_entries(history);
+  return history;
+}
+
+// Returns null if the result would not be smaller.
+std::shared_ptr<const std::string> compress_text(std::string& text) {
+  std::string output(text.size(), '\0');
+  const auto stream = std::make_unique<isal_zstream>();
+  isal_deflate_stateless_init(stream.get());
+  stream->level = 1;
+  stream->gzip_flag = IGZIP_GZIP;
+  stream->next_in = reinterpret_cast<std::uint8_t*>(text.data());
+  stream->next_out = reinterpret_cast<std::uint8_t*>(output.data());
+  stream->avail_in = stream->avail_out = text.size();
+  if (isal_deflate_stateless(stream.get()) != COMP_OK) return nullptr;
+  return std::make_shared<const std::string>(output, 0, stream->total_out);
+}
+
+}  // namespace
+
+std::string format_rewind_playlist(const pb::LiveEdge& live_edge, const RewindQuery& query,
+                                   const pb::ChannelConfig& config) {
+  const log::History history = create_full_history(live_edge);
+  std::vector<Entry> entries = list_entries(history);
   const Sequence base =
       std::max<Sequence>(live_edge.next_sequence() - entries.size(), get_first_sequence(config));
   const std::size_t first = std::max(query.first_sequence, base) - base;
+  if (query.clip) entries.resize(query.clip->last_sequence + 1 - base);
   std::size_t index = query.is_delta ? entries.size() : first;
   for (std::int64_t listed_us = 0; index > first && listed_us < kSkipBoundary / 1us;) {
     listed_us += entries[--index].duration_us;
@@ -65,12 +87,15 @@ std::string format_playlist(const pb::LiveEdge& live_edge, const RewindQuery& qu
       "#EXTM3U\n"
       "#EXT-X-VERSION:{}\n"
       "#EXT-X-TARGETDURATION:{}\n"
-      "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL={}.0\n"
+      "{}\n"
       "#EXT-X-MEDIA-SEQUENCE:{}\n"
       "#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
       index > first ? 9 : 6,  // EXT-X-SKIP needs version 9.
-      kTargetDuration.count(), kSkipBoundary.count(), base + first,
-      get_discontinuity_sequence(first));
+      kTargetDuration.count(),
+      query.clip ? "#EXT-X-PLAYLIST-TYPE:VOD"
+                 : fmt::format("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL={}.0",
+                               kSkipBoundary.count()),
+      base + first, get_discontinuity_sequence(first));
   if (index > first) text += fmt::format("#EXT-X-SKIP:SKIPPED-SEGMENTS={}\n", index - first);
   std::uint64_t discontinuity_sequence =
       get_discontinuity_sequence(index > first ? index - 1 : first);
@@ -96,24 +121,25 @@ std::string format_playlist(const pb::LiveEdge& live_edge, const RewindQuery& qu
     text.append(duration_tag).append(number.data(), number.size()).append(1, '.');
     text.append(get_segment_extension(config.codec())).append(1, '\n');
   }
+  if (query.clip) text += kEndTag;
   return text;
 }
 
-// Returns null if the result would not be smaller.
-std::shared_ptr<const std::string> compress_text(std::string& text) {
-  std::string output(text.size(), '\0');
-  const auto stream = std::make_unique<isal_zstream>();
-  isal_deflate_stateless_init(stream.get());
-  stream->level = 1;
-  stream->gzip_flag = IGZIP_GZIP;
-  stream->next_in = reinterpret_cast<std::uint8_t*>(text.data());
-  stream->next_out = reinterpret_cast<std::uint8_t*>(output.data());
-  stream->avail_in = stream->avail_out = text.size();
-  if (isal_deflate_stateless(stream.get()) != COMP_OK) return nullptr;
-  return std::make_shared<const std::string>(output, 0, stream->total_out);
+std::vector<SegmentTime> list_segment_times(const pb::LiveEdge& live_edge) {
+  const log::History history = create_full_history(live_edge);
+  const std::vector<Entry> entries = list_entries(history);
+  std::vector<SegmentTime> times;
+  Sequence sequence = live_edge.next_sequence() - entries.size();
+  for (const Entry& entry : entries) {
+    const bool has_date = log::has_date(*entry.span);
+    const std::int64_t start_us = entry.date_us + (has_date ? 0 : entry.span->input_time_us());
+    if (has_date || entry.span->input_time_us() != 0) {
+      times.push_back({sequence, start_us / 1000, (start_us + entry.duration_us) / 1000});
+    }
+    ++sequence;
+  }
+  return times;
 }
-
-}  // namespace
 
 Sequence clamp_start(const pb::LiveEdge& live_edge, Sequence sequence) {
   if (live_edge.history().empty() || sequence <= live_edge.history(0).sequence()) return 0;
@@ -132,7 +158,7 @@ ViewerResponse RewindPlaylists::create_response(const ViewerRequest& request,
   ViewerResponse& cached =
       responses_[{live_edge.generation(), query.first_sequence, query.is_delta}];
   if (!cached.body) {
-    std::string text = format_playlist(live_edge, query, config);
+    std::string text = format_rewind_playlist(live_edge, query, config);
     if (is_ended) text += kEndTag;
     auto gzip_body = compress_text(text);
     cached = create_text_response(request, std::move(text));

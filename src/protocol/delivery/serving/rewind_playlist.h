@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 #include <tuple>
+#include <vector>
 
 #include "proto/directory.pb.h"
 #include "proto/segment.pb.h"
@@ -14,6 +15,21 @@ namespace vmesh::delivery {
 
 // Returns the first listed number from `sequence` on, or 0 for the whole history.
 [[nodiscard]] Sequence clamp_start(const pb::LiveEdge& live_edge, Sequence sequence);
+
+// Requires that `live_edge` has query.first_sequence, unless that is lower than all. A clip has an
+// end tag, and the others none.
+[[nodiscard]] std::string format_rewind_playlist(const pb::LiveEdge& live_edge,
+                                                 const RewindQuery& query,
+                                                 const pb::ChannelConfig& config);
+
+struct SegmentTime {
+  Sequence sequence = 0;
+  std::int64_t start_ms = 0;  // Unix time.
+  std::int64_t end_ms = 0;
+};
+
+// Of the history and the window. Omits synthetic segments of release 0.4.0, which have no time.
+[[nodiscard]] std::vector<SegmentTime> list_segment_times(const pb::LiveEdge& live_edge);
 
 // Formats and compresses each version of one rendition's rewind playlists once.
 class RewindPlaylists {

@@ -182,6 +182,11 @@ pb::LiveEdge predict_playlist(const pb::ChannelConfig& config, LogNumber number,
 std::optional<Variant> create_variant(const pb::ChannelConfig& config, LogNumber number,
                                       const pb::LiveEdge& live_edge) {
   if (find_unlisted_reason(config, number, live_edge)) return std::nullopt;
+  return describe_variant(config, number, live_edge);
+}
+
+Variant describe_variant(const pb::ChannelConfig& config, LogNumber number,
+                         const pb::LiveEdge& live_edge) {
   const pb::RenditionConfig& rendition = get_rendition(config, number);
   const pb::SegmentMedia* media = find_last_media(live_edge);
   const Peaks peaks = measure_peaks(live_edge);

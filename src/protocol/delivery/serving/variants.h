@@ -24,6 +24,8 @@ namespace vmesh::delivery {
 [[nodiscard]] pb::LiveEdge predict_playlist(const pb::ChannelConfig& config, LogNumber number,
                                             std::uint32_t generation, const pb::LiveEdge& source);
 
+[[nodiscard]] Variant describe_variant(const pb::ChannelConfig& config, LogNumber number,
+                                       const pb::LiveEdge& live_edge);
 // Returns nullopt if find_unlisted_reason has a reason.
 [[nodiscard]] std::optional<Variant> create_variant(const pb::ChannelConfig& config,
                                                     LogNumber number,

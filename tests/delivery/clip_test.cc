@@ -1,0 +1,103 @@
+#include "delivery/serving/clip.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "log/segment_history.h"
+
+namespace vmesh::delivery {
+namespace {
+
+using testing::AllOf;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr std::int64_t kStartTimeMs = 1'800'000'000'000;  // 2027-01-15T08:00:00Z.
+
+// Segment N starts 2 N seconds after kStartTimeMs.
+class ClipTest : public testing::Test {
+ protected:
+  ClipTest() {
+    config.add_renditions()->set_name("source");
+    config.add_renditions()->set_name("720p");
+    config.mutable_renditions(1)->set_bitrate_bps(3'000'000);
+    add_playlist(kSourceLog, 0, 0, 20);
+  }
+
+  void add_playlist(LogNumber number, std::uint32_t generation, Sequence begin, Sequence end) {
+    pb::LiveEdge& live_edge = live_edges.emplace_back();
+    live_edge.set_generation(generation);
+    live_edge.set_first_sequence(begin);
+    live_edge.set_next_sequence(end);
+    for (Sequence sequence = begin; sequence < end; ++sequence) {
+      pb::SegmentInfo info;
+      info.set_sequence(sequence);
+      info.set_duration_us(2'000'000);
+      info.set_input_time_ms(kStartTimeMs + 2000 * static_cast<std::int64_t>(sequence));
+      if (sequence + 6 < end) {
+        log::append_to_history(*live_edge.mutable_history(), info);
+      } else {
+        *live_edge.add_window() = info;
+      }
+    }
+    if (number == kSourceLog) broadcasts.emplace_back();
+    broadcasts.back().playlists.push_back({&config, number, &live_edge});
+  }
+
+  [[nodiscard]] std::string join_clip(std::int64_t start_s, std::int64_t end_s) const {
+    const ClipQuery clip{kStartTimeMs + 1000 * start_s, kStartTimeMs + 1000 * end_s};
+    return *create_clip_response({.rewind = RewindQuery{.clip = clip}}, broadcasts).body;
+  }
+  [[nodiscard]] std::string get_playlist(Sequence first, Sequence last) const {
+    return *create_clip_response({.kind = ViewerRequest::Kind::kPlaylist,
+                                  .rendition = "source",
+                                  .rewind = RewindQuery{.clip = ClipQuery{0, 0, first, last}}},
+                                 broadcasts)
+                .body;
+  }
+
+  pb::ChannelConfig config;
+  std::deque<pb::LiveEdge> live_edges;
+  std::vector<RetainedBroadcast> broadcasts;
+};
+
+TEST_F(ClipTest, ListsSegmentsThatOverlapItsTimes) {
+  EXPECT_THAT(join_clip(4, 8), EndsWith("\nsource/playlist.m3u8?clip=2-3\n"));
+  EXPECT_THAT(join_clip(3, 9), EndsWith("clip=1-4\n"));
+  EXPECT_THAT(join_clip(-100, 100), EndsWith("clip=0-19\n"));
+  EXPECT_EQ(get_playlist(13, 14),
+            "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:2\n#EXT-X-PLAYLIST-TYPE:VOD\n"
+            "#EXT-X-MEDIA-SEQUENCE:13\n#EXT-X-DISCONTINUITY-SEQUENCE:0\n"
+            "#EXTINF:2.000,\n13.seg\n#EXTINF:2.000,\n14.seg\n#EXT-X-ENDLIST\n");
+}
+
+TEST_F(ClipTest, OffersOnlyNamesThatHaveEverySegment) {
+  add_playlist(2, 0, 0, 5);
+  add_playlist(2, 1, 10, 19);
+  EXPECT_THAT(join_clip(0, 10), HasSubstr("720p/playlist.m3u8?clip=0-4"));
+  EXPECT_THAT(join_clip(8, 22), AllOf(HasSubstr("source/"), Not(HasSubstr("720p"))));
+  EXPECT_THAT(join_clip(20, 100), HasSubstr("720p.2/playlist.m3u8?clip=10-18"));
+}
+
+TEST_F(ClipTest, RefusesExpiredStartInsteadOfShorteningClip) {
+  broadcasts[0].playlists[0].retention_floor = 5;
+  const auto is_expired = AllOf(HasSubstr("clip_expired"), HasSubstr("08:00:10.000Z"));
+  EXPECT_THAT(join_clip(9, 20), is_expired);
+  EXPECT_THAT(join_clip(0, 4), is_expired);
+  EXPECT_THAT(join_clip(10, 12), EndsWith("clip=5-5\n"));
+  EXPECT_THAT(get_playlist(4, 6), HasSubstr("clip_expired"));
+}
+
+TEST_F(ClipTest, RefusesRangeWithoutSegmentsOrWithTwoBroadcasts) {
+  EXPECT_THAT(join_clip(40, 50), AllOf(HasSubstr("clip_empty"), HasSubstr("08:00:40.000Z")));
+  EXPECT_THAT(get_playlist(19, 20), HasSubstr("unknown_segment"));
+  add_playlist(kSourceLog, 1, 20, 30);
+  EXPECT_THAT(join_clip(38, 42), HasSubstr("clip_spans_broadcasts"));
+  EXPECT_THAT(join_clip(2, 4), EndsWith("source/playlist.m3u8?clip=1-1\n"));
+  EXPECT_THAT(join_clip(40, 42), EndsWith("source.2/playlist.m3u8?clip=20-20\n"));
+}
+
+}  // namespace
+}  // namespace vmesh::delivery
