@@ -60,12 +60,23 @@ class PowerLossTest : public testing::TestWithParam<std::uint64_t> {
     wal->delete_closed_files();
   }
 
-  void store_segment(const SegmentKey& key) {
-    const std::string body = repeat_payloads();
-    allowed_bodies[key].insert(body);
-    files->store_segment(key, *create_segment(body), wal->get_indexed_files());
-    // A deletion is not durable, so the bodies that were replaced may return after one.
-    earlier_bodies[key].merge(std::exchange(allowed_bodies[key], {body}));
+  void store_segments(const std::set<SegmentKey>& keys) {
+    std::vector<StoreSegment> effects;
+    for (const SegmentKey& key : keys) {
+      effects.push_back({key, create_segment(repeat_payloads())});
+      allowed_bodies[key].insert(effects.back().segment->body());
+    }
+    const std::vector<std::string> errors =
+        files->store_segments(effects, wal->get_indexed_files());
+    for (std::size_t index = 0; index < effects.size(); ++index) {
+      const auto& [key, segment] = effects[index];
+      if (!errors[index].empty()) {
+        EXPECT_THAT(errors[index], testing::HasSubstr("injected_failure"));
+        continue;
+      }
+      // A deletion is not durable, so the bodies that were replaced may return after one.
+      earlier_bodies[key].merge(std::exchange(allowed_bodies[key], {segment->body()}));
+    }
   }
 
   void delete_segment(const SegmentKey& key) {
@@ -82,7 +93,7 @@ class PowerLossTest : public testing::TestWithParam<std::uint64_t> {
     const std::uint64_t choice = random() % 20;
     if (choice < 6) return append_payload();
     if (choice < 7) return append_entry(repeat_payloads());
-    if (choice < 11) return store_segment(key);
+    if (choice < 11) return store_segments({key, {{random() % kKeyCount, 1}, 0}});
     if (choice < 14) return delete_segment(key);
     if (choice < 16) return trim_wal();
     if (choice < 18) return reclaim_space();

@@ -31,8 +31,10 @@ class SegmentFilesTest : public StorageFixture {
     wal_entries = wal->recover_entries([](const Event&) {});
     return files.emplace(large_disk).recover_sizes();
   }
-  void store_segment(const SegmentKey& key) {
-    files->store_segment(key, *create_segment(bodies.at(key)), wal->get_indexed_files());
+  void store_segment(const SegmentKey& key) { store_segment(key, wal->get_indexed_files()); }
+  void store_segment(const SegmentKey& key, const std::vector<IndexedFilePointer>& wal_files) {
+    const std::array effects{StoreSegment{key, create_segment(bodies.at(key))}};
+    EXPECT_THAT(files->store_segments(effects, wal_files), testing::ElementsAre(""));
   }
   void trim_wal() {
     wal->close_file();
@@ -161,7 +163,7 @@ TEST_F(SegmentFilesTest, WritesPlainFileIfTheLogIsTrimmedDuringTheStore) {
   const std::vector<IndexedFilePointer> wal_files = wal->get_indexed_files();
   files->delete_segment(kKey);
   trim_wal();
-  files->store_segment(kKey, *create_segment(bodies[kKey]), wal_files);
+  store_segment(kKey, wal_files);
   EXPECT_EQ(files->get_path(kKey).extension(), ".seg");
   EXPECT_TRUE(is_intact(kKey));
 }

@@ -48,6 +48,20 @@ TEST_F(SegmentStoreTest, ExecutesEffectsOnOneSegmentInOrder) {
   EXPECT_EQ(disk.get_used_bytes(), 0);
 }
 
+TEST_F(SegmentStoreTest, FailedStoreFailsNoOtherOneOfItsBatch) {
+  store.execute(StoreSegment{kKey, create_segment(std::string(kLimitBytes, 'x'))});
+  store.execute(StoreSegment{kOtherKey, create_segment("body")});
+  std::map<SegmentKey, std::string> errors;
+  for (int count = 0; count < 2; ++count) {
+    const SegmentStored stored = pop_input<SegmentStored>();
+    errors[stored.key] = stored.error;
+  }
+  EXPECT_THAT(errors.at(kKey), HasSubstr("disk_full"));
+  EXPECT_THAT(errors.at(kOtherKey), IsEmpty());
+  EXPECT_EQ(load_body(kKey), "null");
+  EXPECT_EQ(load_body(kOtherKey), "body");
+}
+
 TEST_F(SegmentStoreTest, RepeatsAFailedDeletionUnlessTheSegmentIsStoredAgain) {
   std::ignore = store.recover_sizes();
   for (const SegmentKey& key : {kKey, kOtherKey}) ASSERT_THAT(store_segment(key, "old"), IsEmpty());

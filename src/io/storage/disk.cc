@@ -132,19 +132,36 @@ void Disk::remove_file(const std::filesystem::path& path) {
 
 void Disk::replace_file(const std::filesystem::path& path,
                         std::initializer_list<std::string_view> parts) {
+  install_file(stage_file(path, parts));
+  sync_directory(path.parent_path());
+}
+
+File Disk::stage_file(const std::filesystem::path& path,
+                      std::initializer_list<std::string_view> parts) {
   const std::filesystem::path temporary_path = path.string() + std::string(kTemporarySuffix);
   try {
-    const File file = create_file(temporary_path);
+    File file = create_file(temporary_path);
     append_bytes(file, parts);
-    sync_file(file);
-    const std::optional<struct stat> previous_file = find_file_status(path);
-    rename_file(temporary_path, path);
-    if (previous_file) ledger_.remove_name(*previous_file);
+    file.start_writeback();
+    return file;
   } catch (const Error&) {
     remove_file(temporary_path);
     throw;
   }
-  sync_directory(path.parent_path());
+}
+
+void Disk::install_file(const File& staged_file) {
+  const std::filesystem::path path =
+      std::filesystem::path(staged_file.get_path()).replace_extension();
+  try {
+    sync_file(staged_file);
+    const std::optional<struct stat> previous_file = find_file_status(path);
+    rename_file(staged_file.get_path(), path);
+    if (previous_file) ledger_.remove_name(*previous_file);
+  } catch (const Error&) {
+    remove_file(staged_file.get_path());
+    throw;
+  }
 }
 
 void Disk::quarantine_path(const std::filesystem::path& path) {

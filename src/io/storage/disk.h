@@ -42,6 +42,12 @@ class Disk {
   // Replaces `path` atomically and durably, through `path` + kTemporarySuffix.
   void replace_file(const std::filesystem::path& path,
                     std::initializer_list<std::string_view> parts);
+  // The same in steps, so that several files share the commits of the file system's journal: stage
+  // each file, then install each, and then sync their directory. A failed step leaves no temporary
+  // file.
+  [[nodiscard]] File stage_file(const std::filesystem::path& path,
+                                std::initializer_list<std::string_view> parts);
+  void install_file(const File& staged_file);
   // Moves the damaged file or directory `path` into `damaged/`, atomically. Then deletes earlier
   // entries there, files before directories and oldest first, while they exceed kMaxDamagedBytes or
   // an eighth of the storage limit. The newest directory always stays.

@@ -111,6 +111,11 @@ void File::punch_hole(std::uint64_t offset, std::uint64_t size) const {
   }
 }
 
+void File::start_writeback() const {
+  // A later sync reports any error.
+  (void)::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE);
+}
+
 void File::sync() const {
   if (::fdatasync(descriptor_) != 0) throw_file_error("sync", path_, errno);
 }

@@ -69,7 +69,8 @@ class File {
   void truncate(std::uint64_t size) const;
   // Frees the range, which then reads as zeros. The size stays.
   void punch_hole(std::uint64_t offset, std::uint64_t size) const;
-  void sync() const;  // fdatasync, which on a directory makes its entries durable.
+  void start_writeback() const;  // Waits for nothing, and makes nothing durable.
+  void sync() const;             // fdatasync, which on a directory makes its entries durable.
 
   // Takes an exclusive flock until the file is closed. Returns false if another holder has it.
   [[nodiscard]] bool try_lock() const;

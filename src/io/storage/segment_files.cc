@@ -32,17 +32,64 @@ std::map<SegmentKey, std::uint64_t> SegmentFiles::recover_sizes() {
   return sizes;
 }
 
-void SegmentFiles::store_segment(const SegmentKey& key, const pb::Segment& segment,
-                                 std::span<const IndexedFilePointer> wal_files) {
+std::vector<std::string> SegmentFiles::store_segments(
+    std::span<const StoreSegment> effects, std::span<const IndexedFilePointer> wal_files) {
+  std::vector<std::string> errors(effects.size());
+  std::map<std::size_t, StagedSegment> staged;
+  // Runs `step` for each segment that has not failed.
+  const auto run_step = [&](const auto& step) {
+    for (std::size_t index = 0; index < effects.size(); ++index) {
+      try {
+        if (errors[index].empty()) step(index);
+      } catch (const Error& error) {
+        errors[index] = error.what();
+      }
+    }
+  };
+  run_step([&](std::size_t index) {
+    staged.emplace(index, stage_segment(effects[index].key, *effects[index].segment, wal_files));
+  });
+  run_step([&](std::size_t index) { disk_.install_file(staged.at(index).file); });
+  bool is_directory_synced = false;
+  run_step([&](std::size_t index) {
+    if (!is_directory_synced) disk_.sync_directory(directory_);
+    is_directory_synced = true;
+    if (!staged.at(index).has_references) delete_reference_file(effects[index].key);
+  });
+  for (const auto& [index, segment] : staged) {
+    try {
+      if (segment.has_references && !errors[index].empty())
+        delete_reference_file(effects[index].key);
+    } catch (const Error& error) {
+      errors[index] = error.what();
+    }
+  }
+  return errors;
+}
+
+SegmentFiles::StagedSegment SegmentFiles::stage_segment(
+    const SegmentKey& key, const pb::Segment& segment,
+    std::span<const IndexedFilePointer> wal_files) {
   // A replacement is always a plain file, which has precedence in recover_sizes.
+  std::vector<Reference> references;
   std::error_code error;
   if (!find_reference_name(key) && !std::filesystem::exists(get_path(key), error) && !error) {
-    const std::vector<Reference> references = link_references(segment.body(), wal_files);
-    if (!references.empty()) return write_reference_file(key, segment, references);
+    references = link_references(segment.body(), wal_files);
   }
-  disk_.replace_file(directory_ / format_segment_file_name(key),
-                     {encode_segment_header(key, segment.info()), segment.body()});
-  delete_reference_file(key);
+  if (references.empty()) {
+    return {disk_.stage_file(directory_ / format_segment_file_name(key),
+                             {encode_segment_header(key, segment.info()), segment.body()})};
+  }
+  ReferenceFileName name{key, segment.body().size()};
+  for (const Reference& reference : references) name.extent_ids.insert(reference.file_id);
+  add_reference_name(name);
+  try {
+    return {disk_.stage_file(get_path(key), {encode_reference_file(key, segment, references)}),
+            /*has_references=*/true};
+  } catch (const Error&) {
+    delete_reference_file(key);
+    throw;
+  }
 }
 
 std::vector<Reference> SegmentFiles::link_references(
@@ -58,19 +105,6 @@ std::vector<Reference> SegmentFiles::link_references(
     return {};  // A trim may have deleted the file since.
   }
   return references;
-}
-
-void SegmentFiles::write_reference_file(const SegmentKey& key, const pb::Segment& segment,
-                                        std::span<const Reference> references) {
-  ReferenceFileName name{key, segment.body().size()};
-  for (const Reference& reference : references) name.extent_ids.insert(reference.file_id);
-  add_reference_name(name);
-  try {
-    disk_.replace_file(get_path(key), {encode_reference_file(key, segment, references)});
-  } catch (const Error&) {
-    delete_reference_file(key);
-    throw;
-  }
 }
 
 pb::Segment SegmentFiles::load_segment(const SegmentKey& key) {

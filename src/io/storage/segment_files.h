@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "runtime/effects.h"
 #include "storage/extent_store.h"
 #include "storage/file_format.h"
 
@@ -21,9 +22,10 @@ class SegmentFiles {
   // Call first. Deletes incomplete files, and returns the sizes of the segments. Reads no file.
   [[nodiscard]] std::map<SegmentKey, std::uint64_t> recover_sizes();
 
-  // Stores or replaces a segment, atomically and durably.
-  void store_segment(const SegmentKey& key, const pb::Segment& segment,
-                     std::span<const IndexedFilePointer> wal_files);
+  // Stores or replaces segments with distinct keys, each atomically and durably. They share the
+  // sync of their directory. Returns the error of each one, or an empty string.
+  [[nodiscard]] std::vector<std::string> store_segments(
+      std::span<const StoreSegment> effects, std::span<const IndexedFilePointer> wal_files);
   // Throws Error("file_not_found") for a missing segment, and Error("corrupt_file") for a damaged
   // one.
   [[nodiscard]] pb::Segment load_segment(const SegmentKey& key);
@@ -34,11 +36,16 @@ class SegmentFiles {
   void reclaim_space();  // See ExtentStore.
 
  private:
+  struct StagedSegment {
+    File file;
+    bool has_references = false;
+  };
+
   // Returns the references of `body`, after linking the files that they name.
   [[nodiscard]] std::vector<Reference> link_references(
       std::string_view body, std::span<const IndexedFilePointer> wal_files);
-  void write_reference_file(const SegmentKey& key, const pb::Segment& segment,
-                            std::span<const Reference> references);
+  [[nodiscard]] StagedSegment stage_segment(const SegmentKey& key, const pb::Segment& segment,
+                                            std::span<const IndexedFilePointer> wal_files);
   void add_reference_name(const ReferenceFileName& name);
   void delete_reference_file(const SegmentKey& key);
   [[nodiscard]] std::optional<ReferenceFileName> find_reference_name(const SegmentKey& key) const;

@@ -8,6 +8,9 @@ namespace vmesh::storage {
 namespace {
 
 constexpr Duration kReclaimInterval = 1s;
+// The segments of a ladder arrive within this time. Until they are stored, memory serves them.
+constexpr Duration kBatchDelay = 20ms;
+constexpr std::size_t kMaxBatchSize = 8;  // Each store has an open file.
 
 }  // namespace
 
@@ -39,17 +42,42 @@ void SegmentStore::execute(StoreSegment effect) {
     return;
   }
   queued_bytes_ += effect.segment->body().size();
-  post_task(key, select_writer(), [this, key, segment = std::move(effect.segment)] {
-    SegmentStored result{key};
-    clear_failed_deletion(key);
-    try {
-      files_.store_segment(key, *segment, get_wal_files_());
-    } catch (const Error& error) {
-      result.error = error.what();
-    }
-    queued_bytes_ -= segment->body().size();
-    handlers_.on_input(std::move(result));
-  });
+  std::unique_lock lock(mutex_);
+  if (routes_.contains(key)) {
+    lock.unlock();
+    return post_task(key, select_writer(),
+                     [this, effect = std::move(effect)] { store_files({effect}); });
+  }
+  if (!open_batch_ || open_batch_->size() == kMaxBatchSize) {
+    open_batch_ = std::make_shared<std::vector<StoreSegment>>();
+    ++batch_count_;
+    boost::asio::post(select_writer(), [this, batch = open_batch_] { write_batch(batch); });
+  }
+  routes_[key] = {&select_writer(), 1};
+  open_batch_->push_back(std::move(effect));
+}
+
+void SegmentStore::write_batch(const std::shared_ptr<std::vector<StoreSegment>>& batch) {
+  std::unique_lock lock(mutex_);
+  if (open_batch_ == batch) {
+    lock.unlock();
+    std::this_thread::sleep_for(kBatchDelay);
+    lock.lock();
+    if (open_batch_ == batch) open_batch_.reset();
+  }
+  lock.unlock();
+  store_files(*batch);
+  lock.lock();
+  for (const StoreSegment& effect : *batch) finish_task(effect.key);
+}
+
+void SegmentStore::store_files(const std::vector<StoreSegment>& effects) {
+  for (const StoreSegment& effect : effects) clear_failed_deletion(effect.key);
+  std::vector<std::string> errors = files_.store_segments(effects, get_wal_files_());
+  for (std::size_t index = 0; index < effects.size(); ++index) {
+    queued_bytes_ -= effects[index].segment->body().size();
+    handlers_.on_input(SegmentStored{effects[index].key, std::move(errors[index])});
+  }
 }
 
 void SegmentStore::execute(const LoadSegment& effect) {
@@ -119,12 +147,16 @@ void SegmentStore::post_task(const SegmentKey& key, Worker& preferred_worker,
   boost::asio::post(*route.worker, [this, key, task = std::move(task)] {
     task();
     const std::lock_guard completion_lock(mutex_);
-    if (--routes_.at(key).task_count == 0) routes_.erase(key);
+    finish_task(key);
   });
 }
 
+void SegmentStore::finish_task(const SegmentKey& key) {
+  if (--routes_.at(key).task_count == 0) routes_.erase(key);
+}
+
 SegmentStore::Worker& SegmentStore::select_writer() {
-  return writers_.at(next_writer_index_++ % writers_.size());
+  return writers_.at(batch_count_ % writers_.size());
 }
 
 void SegmentStore::run_reclaimer() {

@@ -17,7 +17,8 @@
 namespace vmesh::storage {
 
 // Executes the segment effects on its own threads, and reclaims unused extents. Effects on one
-// segment run in order, and a load waits for no write of another segment. Reports SegmentStored and
+// segment run in order, and a load waits for no write of another segment. Stores that arrive
+// together share their syncs. Reports SegmentStored and
 // SegmentLoaded. A load quarantines a corrupt file. No method waits for the disk, except
 // recover_sizes and the destructor, which completes the queued effects.
 class SegmentStore {
@@ -49,6 +50,10 @@ class SegmentStore {
 
   // Runs `task` on `preferred_worker`, unless another worker has unfinished tasks of `key`.
   void post_task(const SegmentKey& key, Worker& preferred_worker, std::function<void()> task);
+  // Requires mutex_.
+  void finish_task(const SegmentKey& key);
+  void write_batch(const std::shared_ptr<std::vector<StoreSegment>>& batch);
+  void store_files(const std::vector<StoreSegment>& effects);
   void delete_file(const SegmentKey& key);
   void retry_deletions();
   // Returns whether `key` was in failed_deletions_.
@@ -62,9 +67,11 @@ class SegmentStore {
   const Handlers handlers_;
   const WalFileSource get_wal_files_;
   std::atomic<std::size_t> queued_bytes_ = 0;
-  std::atomic<std::size_t> next_writer_index_ = 0;
+  std::atomic<std::size_t> batch_count_ = 0;  // The writers take turns at batches.
   std::mutex mutex_;
   std::map<SegmentKey, Route> routes_;
+  // Stores that a writer has yet to begin. Their keys had no other task. May be null.
+  std::shared_ptr<std::vector<StoreSegment>> open_batch_;
   std::set<SegmentKey> failed_deletions_;  // Repeated until they succeed, or the key is stored.
   std::condition_variable stop_requested_;
   bool stopping_ = false;
