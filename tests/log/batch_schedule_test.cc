@@ -30,9 +30,15 @@ std::vector<int> list_batch_sizes(const BatchSchedule& schedule, int fps, int fr
 
 TEST(BatchScheduleTest, SlowerEncoderGetsShorterBatches) {
   EXPECT_THAT(list_batch_sizes({create_config(1000), 30, 500ms}, 30, 60),
-              ElementsAre(15, 15, 15, 11, 3, 1));
+              ElementsAre(15, 15, 15, 12, 2, 1));
   EXPECT_THAT(list_batch_sizes({create_config(16000), 30, 500ms}, 30, 60),
-              ElementsAre(15, 12, 9, 7, 5, 3, 3, 2, 1, 1, 1, 1));
+              ElementsAre(12, 12, 12, 6, 6, 4, 3, 2, 1, 1, 1));
+}
+
+TEST(BatchScheduleTest, IdleLadderGetsLongestBatches) {
+  EXPECT_THAT(
+      list_batch_sizes({create_config(16000, 1280), 30, 500ms, /*is_ladder_idle=*/true}, 30, 60),
+      ElementsAre(15, 15, 15, 11, 4));
 }
 
 TEST(BatchScheduleTest, FramesBeyondUsualSegmentEndAreSingle) {
@@ -49,14 +55,16 @@ TEST(BatchScheduleTest, NoTakeoverEndsLaterThanOneAtLastFrame) {
   for (int fps = 1; fps <= 120; ++fps) {
     for (const double load : {0.0, 0.05, 0.3, 0.48, 0.66}) {
       const auto config = create_config(static_cast<std::uint32_t>(load * 1e6 / fps));
-      const std::vector<int> sizes =
-          list_batch_sizes({config, std::uint32_t(fps), 500ms}, fps, 2 * fps);
+      const BatchSchedule schedule(config, fps, 500ms);
+      const std::vector<int> sizes = list_batch_sizes(schedule, fps, 2 * fps);
+      const int max_piece_size = std::max<int>(fps * schedule.get_max_piece_duration() / 1s, 1);
       ASSERT_EQ(std::reduce(sizes.begin(), sizes.end()), 2 * fps);
       ASSERT_EQ(sizes.back(), 1);
       int remaining_count = 2 * fps;
       for (const int size : sizes) {
         ASSERT_LE(size, std::max(fps / 2, 1));
-        ASSERT_LE(size - 1 + load * size + load * remaining_count,
+        // The earlier pieces are encoded before the last one arrives.
+        ASSERT_LE(size - 1 + load * std::min(size, max_piece_size) + load * remaining_count,
                   remaining_count - 1 + 2 * load + 1e-6)
             << "fps=" << fps << ", load=" << load;
         remaining_count -= size;

@@ -548,9 +548,16 @@ TEST_F(ReplicaTest, UnreadableSegmentIsReplacedWithoutBeingDeleted) {
   pb::Message message = create_message(kSourceLog);
   message.mutable_log()->mutable_backfill_request();
   nodes["a"].fails_opens = true;
+  SegmentPointer replaced;  // What the replica has when the copy is on its way.
+  drop_filter = [&](const NodeId&, const SendMessage& send) {
+    if (send.destination == "a" && send.message.log().backfill_reply().has_segment()) {
+      replaced = nodes["a"].segments.at(kFirstSegment);
+    }
+    return false;
+  };
   send_request("a", message);
-  EXPECT_EQ(nodes["a"].segments.at(kFirstSegment), original);
   advance_time(1s);
+  EXPECT_EQ(replaced, original);
   EXPECT_NE(nodes["a"].segments.at(kFirstSegment), original);
   EXPECT_EQ(nodes["a"].segments.at(kFirstSegment)->body(), original->body());
 }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <future>
+#include <nlohmann/json.hpp>
 
 #include "core/channel.h"
 #include "sim/auditor.h"
@@ -19,10 +20,13 @@ struct Parameters {
   std::uint32_t fps = 30;
   double load = 0.48;  // Cores of the top rendition.
   bool low_latency = false;
+  bool is_on_demand = false;
   bool has_reference_network = false;
   bool reorders_packets = true;
   std::size_t cabinet_count = 12;
   std::size_t nodes_per_cabinet = 2;
+  // They are off air. Without them, the primaries share a node with a replica.
+  std::size_t other_channel_count = 0;
 };
 
 Scenario create_scenario(const Parameters& parameters) {
@@ -58,16 +62,10 @@ class SteadyChannel {
                             [&host = *process] { host.start(); });
     }
     environment_.run_for(3s);
-    bool exists = false;
-    cluster_.get_cabinets().front().controller->send_request(
-        {.kind = control::ControlRequest::Kind::kCreateChannel,
-         .body = format_channel_request("live", scenario_),
-         .stream_key = "key"},
-        [&](const AdminResponse& response) {
-          require(response.status == 200, "startup", "{}", response.json);
-          exists = true;
-        });
-    require(environment_.run_until([&] { return exists; }, 20s), "startup", "no channel");
+    for (std::size_t index = 0; index < parameters.other_channel_count; ++index) {
+      create_channel(fmt::format("other{}", index), /*is_on_demand=*/false);
+    }
+    create_channel("live", parameters.is_on_demand);
     environment_.run_for(1s);
   }
 
@@ -119,6 +117,21 @@ class SteadyChannel {
   }
 
  private:
+  void create_channel(const std::string& name, bool is_on_demand) {
+    nlohmann::json body = nlohmann::json::parse(format_channel_request(name, scenario_));
+    if (is_on_demand) body["transcoding"] = "on_demand";
+    bool exists = false;
+    cluster_.get_cabinets().front().controller->send_request(
+        {.kind = control::ControlRequest::Kind::kCreateChannel,
+         .body = body.dump(),
+         .stream_key = "key"},
+        [&](const AdminResponse& response) {
+          require(response.status == 200, "startup", "{}", response.json);
+          exists = true;
+        });
+    require(environment_.run_until([&] { return exists; }, 20s), "startup", "no channel");
+  }
+
   void start_probes() {
     broadcaster_.start_session();
     for (const Rendition& rendition : scenario_.renditions) {
@@ -127,7 +140,7 @@ class SteadyChannel {
   }
 
   Rates measure_rates() {
-    constexpr Duration kDuration = 10s;
+    constexpr Duration kDuration = 20s;
     constexpr Duration kWakeupDuration = 100us;  // Events within it share a wakeup.
     const double unit = 1 / to_seconds(kDuration);
     const auto is_node = [](const Process& process) { return process.get_info().http_port() != 0; };
@@ -150,7 +163,20 @@ class SteadyChannel {
       rates["wakeups"] += unit;
       rates[fmt::format("wakeups.{}", cause)] += unit;
     };
+    const auto add_packet_causes = [&](double weight) {
+      for (const auto& [id, process] : context.processes) {
+        if (!is_node(*process)) continue;
+        const link::PacketCounts counts =
+            process->get_link_statistics(Thread::kMain).sent_packet_counts;
+        for (std::size_t cause = 0; cause < counts.size(); ++cause) {
+          rates[fmt::format("sent_packets.{}", link::kPacketCauseNames.at(cause))] +=
+              weight * static_cast<double>(counts.at(cause));
+        }
+      }
+    };
+    add_packet_causes(-unit);
     environment_.run_for(kDuration);
+    add_packet_causes(unit);
     context.observe_message = {};
     context.observe_activity = {};
     return rates;
@@ -211,24 +237,43 @@ TEST(ChannelCostTest, SteadyChannelHasFewHeartbeatsStatusesAndTimeouts) {
 }
 
 TEST(ChannelMeasurement, DISABLED_PrintsCostByKind) {
-  const std::vector<Parameters> columns = {{.fps = 30, .load = 0.032},
-                                           {.fps = 2, .load = 0.032},
-                                           {.fps = 30},
-                                           {.fps = 30, .has_reference_network = true},
-                                           {.fps = 30, .low_latency = true}};
+  constexpr int kSeedCount = 3;
+  // With this many nodes, the roles of a channel rarely share one.
+  const auto add_fleet = [](Parameters parameters) {
+    parameters.has_reference_network = true;
+    parameters.reorders_packets = false;
+    parameters.cabinet_count = 20;
+    parameters.nodes_per_cabinet = 1;
+    parameters.other_channel_count = 30;
+    return parameters;
+  };
+  const std::vector<std::pair<std::string, Parameters>> columns = {
+      {"clean", {}},
+      {"default", add_fleet({})},
+      {"light", add_fleet({.load = 0.032})},
+      {"2 fps", add_fleet({.fps = 2, .load = 0.032})},
+      {"on demand", add_fleet({.is_on_demand = true})},
+      {"low latency", add_fleet({.low_latency = true})}};
+  std::vector<std::future<Rates>> runs;
+  for (std::size_t index = 0; index < columns.size() * kSeedCount; ++index) {
+    runs.push_back(std::async(std::launch::async, [&, index] {
+      return SteadyChannel(index % kSeedCount + 1, columns[index / kSeedCount].second)
+          .measure_cost();
+    }));
+  }
   std::map<std::string, std::map<std::size_t, double>> rows;
-  for (std::size_t index = 0; index < columns.size(); ++index) {
-    for (const auto& [name, rate] : SteadyChannel(1, columns[index]).measure_cost()) {
-      if (std::abs(rate) >= 0.5) rows[name][index] = rate;
+  for (std::size_t index = 0; index < runs.size(); ++index) {
+    for (const auto& [name, rate] : runs[index].get()) {
+      if (std::abs(rate) >= 0.5) rows[name][index / kSeedCount] += rate / kSeedCount;
     }
   }
-  fmt::print("{:30}{:>12}{:>12}{:>12}{:>12}{:>12}\n", "", "30 fps", "2 fps", "load 0.48",
-             "reference", "low latency");
+  fmt::print("{:30}", "");
+  for (const auto& [name, parameters] : columns) fmt::print("{:>12}", name);
   for (auto& [name, row] : rows) {
-    fmt::print("{:30}", name);
+    fmt::print("\n{:30}", name);
     for (std::size_t index = 0; index < columns.size(); ++index) fmt::print("{:12.1f}", row[index]);
-    fmt::print("\n");
   }
+  fmt::print("\n");
 }
 
 TEST(ChannelMeasurement, DISABLED_PrintsPacketsAndSegmentDelaysAtOnePercentLoss) {
@@ -236,7 +281,8 @@ TEST(ChannelMeasurement, DISABLED_PrintsPacketsAndSegmentDelaysAtOnePercentLoss)
   const Parameters parameters{.has_reference_network = true,
                               .reorders_packets = false,
                               .cabinet_count = 8,
-                              .nodes_per_cabinet = 1};
+                              .nodes_per_cabinet = 1,
+                              .other_channel_count = 0};
   double packets_per_second = 0;
   std::vector<Duration> delays;
   for (int seed = 1; seed <= kSeedCount; ++seed) {

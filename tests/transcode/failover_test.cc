@@ -94,11 +94,12 @@ TEST_F(TranscodeTest, FirstStandbyFetchesFramesBeforeLeaseExpiresAndDoesNotEncod
     return false;
   };
   send_frames(5);
-  EXPECT_EQ(record_counts["y"], 5);
+  // The replicas have not learned the commit of the last chunk, which has two frames.
+  EXPECT_EQ(record_counts["y"], 2 + 5);
   EXPECT_EQ(nodes["y"].encoded_frame_count, 0);
   send_frames(5);
   expect_complete_first_segment();
-  EXPECT_EQ(record_counts["y"], 10);
+  EXPECT_EQ(record_counts["y"], 2 + 10);
   EXPECT_EQ(record_counts["z"], 0);
 }
 
@@ -185,7 +186,7 @@ TEST_F(TranscodeTest, ChunksShrinkTowardsEndOfSegment) {
   };
   start_stream();
   send_frames(10);
-  EXPECT_EQ(frame_counts, (std::vector<std::uint32_t>{4, 8, 11, 13, 15, 16, 17, 18, 19, 0}));
+  EXPECT_EQ(frame_counts, (std::vector<std::uint32_t>{6, 10, 12, 14, 16, 17, 18, 19, 0}));
 }
 
 TEST_F(TranscodeTest, PrimaryReplacesSilentFrameSourceWhileNoFrameArrives) {

@@ -32,7 +32,7 @@ class LadderTest : public TranscodeTest {
   int pushed_frame_count = 0;
 };
 
-TEST_F(LadderTest, ChunksEndAtSameFramesAndLeaveTogetherExceptLast) {
+TEST_F(LadderTest, ChunksEndAtSameFramesAndLeaveTogether) {
   frame_cost_us = 40'000;
   start_ladder(10ms);
   send_frames(2 * kFps);
@@ -40,12 +40,17 @@ TEST_F(LadderTest, ChunksEndAtSameFramesAndLeaveTogetherExceptLast) {
   ASSERT_THAT(send_times, Each(testing::Pair(testing::_, testing::SizeIs(3))));
   ASSERT_GT(send_times.size(), 4);
   for (const auto& [frame_count, times] : send_times) {
-    if (frame_count != 0) {
-      EXPECT_THAT(times, Each(times[0])) << "frame_count=" << frame_count;
-    }
+    EXPECT_THAT(times, Each(times[0])) << "frame_count=" << frame_count;
   }
-  const std::vector<MonotonicTime>& last_times = send_times.at(0);
-  EXPECT_THAT(last_times, ElementsAre(last_times[0], last_times[0] + 10ms, last_times[0] + 20ms));
+}
+
+TEST_F(LadderTest, LastChunkWaitsOnlyBrieflyForSlowerRendition) {
+  frame_cost_us = 40'000;
+  start_ladder(20ms);
+  send_frames(2 * kFps);
+  const std::vector<MonotonicTime>& times = send_times.at(0);
+  // The encoders finish 20 ms apart, and timers have steps of 10 ms.
+  EXPECT_THAT(times, ElementsAre(times[0], times[0] + 10ms, times[0] + 10ms));
 }
 
 TEST_F(LadderTest, HungRenditionDelaysChunkOfAnotherByLessThanItsBatch) {

@@ -39,6 +39,7 @@ void FrameLogOwner::handle_heartbeat_reply(const NodeId& source, MonotonicTime s
   writer_->handle_heartbeat_reply(source, send_time, lease);
   move_policy_->handle_heartbeat_reply(source, lease);
   needs_single_frames_ = lease.needs_single_frames();
+  is_ladder_idle_ = lease.is_ladder_idle();
 }
 
 void FrameLogOwner::request_update() {

@@ -52,6 +52,8 @@ class FrameLogOwner {
   bool try_leave_link(Duration input_lag);
   // True if the last reply of a replica said that an encoder has no time to absorb batches.
   [[nodiscard]] bool needs_single_frames() const { return needs_single_frames_; }
+  // True if that reply said that no rendition but the source runs.
+  [[nodiscard]] bool is_ladder_idle() const { return is_ladder_idle_; }
   // Calls update_state, and schedules the next call.
   void run_update();
   // Within update_state, Timer::schedule_by brings the next call forward.
@@ -73,6 +75,7 @@ class FrameLogOwner {
   log::UncommittedTail uncommitted_tail_;
   bool finished_ = false;
   bool needs_single_frames_ = false;
+  bool is_ladder_idle_ = false;
   std::function<void()> finish_listener_;
   Timer update_timer_{context_.get_timers(), [this] { run_update(); }};
 };

@@ -13,8 +13,6 @@ namespace {
 constexpr Duration kDrainTimeout = 2500ms;  // Exceeds a segment.
 // Of a client that resends nothing, and so loses its last batch with this node.
 constexpr Duration kMaxUnresumableBatchDuration = 200ms;
-// A session may end at any frame, and its last segment then waits for the encoding of a batch.
-constexpr Duration kMaxBatchEncodingTime = 125ms;
 // A batch waits for late frames for this fraction of the time from its end to the segment's.
 constexpr int kJitterDivisor = 16;
 
@@ -152,11 +150,10 @@ Duration Session::get_batch_delay(const pb::FrameState& previous,
                                   const pb::FrameState& state) const {
   const Settings& settings = get_context().get_settings();
   const Duration interval = Duration(1s) / std::max(state.fps(), 1U);
-  const log::BatchSchedule schedule(get_config(), state.fps(), settings.chunk_duration);
-  Duration max_duration = std::min(
-      settings.frame_batch_duration,
-      std::max(kMaxUnresumableBatchDuration,
-               from_seconds(to_seconds(kMaxBatchEncodingTime) / schedule.get_encoder_load())));
+  const log::BatchSchedule schedule(get_config(), state.fps(), settings.chunk_duration,
+                                    is_ladder_idle());
+  Duration max_duration =
+      std::min(settings.frame_batch_duration, schedule.get_max_piece_duration());
   if (!hello_.resumable || hello_.role != Role::kNone)
     max_duration = std::min(max_duration, kMaxUnresumableBatchDuration);
   const std::int64_t max_frame_count = max_duration * state.fps() / 1s;

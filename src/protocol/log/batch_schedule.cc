@@ -17,6 +17,13 @@ constexpr double kMaxEncoderLoad = 2.0 / 3;
 // A rendition can run a batch ahead of another, whose pictures wait in their shared decoder's
 // cache.
 constexpr std::uint64_t kMaxDecodedFrameCount = 12;
+// A session may end at any frame, and its last segment then waits for the encoding of a piece.
+constexpr Duration kMaxPieceEncodingTime = 125ms;
+constexpr Duration kMinPieceDuration = 200ms;
+// Without an encoder, the last batch delays its segment only by its transfer.
+constexpr Duration kIdleLastBatchDuration = 140ms;
+// A batch that exceeds three times the rest of its segment by more outlasts the heartbeat interval.
+constexpr Duration kMaxBatchExcess = 100ms;
 
 }  // namespace
 
@@ -29,34 +36,60 @@ Duration get_segment_duration(const pb::FrameState& state, std::uint32_t frame_c
 }
 
 BatchSchedule::BatchSchedule(const pb::ChannelConfig& config, std::uint32_t fps,
-                             Duration max_duration)
+                             Duration max_duration, bool is_ladder_idle)
     : fps_(std::max(fps, 1U)),
-      max_frame_count_(std::max<std::uint64_t>(fps_ * max_duration / 1s, 1)),
-      encoder_load_(kLoadMargin) {
+      is_ladder_idle_(is_ladder_idle),
+      max_frame_count_(std::max<std::uint64_t>(fps_ * max_duration / 1s, 1)) {
   for (const pb::RenditionConfig& rendition : config.renditions()) {
+    if (is_ladder_idle) break;
     const double load = to_seconds(std::chrono::microseconds(rendition.cpu_us_per_frame())) * fps_;
-    encoder_load_ = std::clamp(load + kLoadMargin, encoder_load_, kMaxEncoderLoad);
+    configured_load_ = std::clamp(load, configured_load_, kMaxEncoderLoad);
     if (has_decoder(rendition))
       max_frame_count_ = std::min(max_frame_count_, kMaxDecodedFrameCount);
   }
+  max_piece_duration_ = std::min(
+      max_duration, std::max(kMinPieceDuration,
+                             from_seconds(to_seconds(kMaxPieceEncodingTime) / get_encoder_load())));
+}
+
+double BatchSchedule::get_encoder_load() const {
+  return std::min(configured_load_ + kLoadMargin, kMaxEncoderLoad);
 }
 
 std::uint64_t BatchSchedule::to_frame_count(Duration duration) const {
   return (std::max(duration, {}) * fps_ + 500ms) / 1s;
 }
 
-// In frame intervals: a batch of n of the last m frames is appended at n - 1 + load * n, and its
-// replay with the rest takes load * m. For a single last frame, the sum is m - 1 + 2 * load.
+// In frame intervals after the batch's last frame, with e later frames. The batch has c frames, and
+// its last piece n. That piece and the later frames are encoded by load * (n + e), which must not
+// exceed e + load. A successor that starts just before the chunk ends at load * (n + c + e), which
+// must not exceed e + 2 * load.
+std::uint64_t BatchSchedule::compute_batch_size(std::uint64_t remaining_count) const {
+  const std::uint64_t max_piece_size = std::max<std::uint64_t>(fps_ * max_piece_duration_ / 1s, 1);
+  std::uint64_t size = std::min(max_frame_count_, remaining_count);
+  if (is_ladder_idle_) {
+    const std::uint64_t last_size = std::max<std::uint64_t>(fps_ * kIdleLastBatchDuration / 1s, 1);
+    return remaining_count <= last_size ? size : std::min(size, remaining_count - last_size);
+  }
+  for (; size > 1; --size) {
+    const std::uint64_t piece_size = std::min(size, max_piece_size);
+    const auto piece = static_cast<double>(piece_size);
+    const auto later = static_cast<double>(remaining_count - size);
+    if (size % piece_size == 0 &&
+        size <= 3 * (remaining_count - size) + fps_ * kMaxBatchExcess / 1s &&
+        get_encoder_load() * (piece + later - 1) <= later &&
+        configured_load_ * (piece + static_cast<double>(remaining_count) - 2) <= later) {
+      break;
+    }
+  }
+  return size;
+}
+
 Duration BatchSchedule::get_end(Duration offset) const {
   const std::uint64_t frame_index = to_frame_count(offset);
   const std::uint64_t segment_frame_count = std::uint64_t{ingest::kSegmentSeconds} * fps_;
   std::uint64_t end_index = frame_index < segment_frame_count ? 0 : frame_index + 1;
-  while (end_index <= frame_index) {
-    const auto remaining_count = static_cast<double>(segment_frame_count - end_index);
-    const double count =
-        (remaining_count * (1 - encoder_load_) + 2 * encoder_load_) / (1 + encoder_load_);
-    end_index += std::clamp<std::uint64_t>(static_cast<std::uint64_t>(count), 1, max_frame_count_);
-  }
+  while (end_index <= frame_index) end_index += compute_batch_size(segment_frame_count - end_index);
   return Duration(1s) * static_cast<std::int64_t>(end_index) / fps_;
 }
 

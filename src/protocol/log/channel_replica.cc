@@ -58,6 +58,14 @@ bool is_routine(const pb::LogMessage& body) {
          body.peer_status().steady();
 }
 
+bool is_ladder_idle(const ReplicaLogs& logs) {
+  return logs.size() > kSourceLog + 1 &&
+         std::all_of(logs.begin() + kSourceLog + 1, logs.end(), [](const auto& log) {
+           const RecordLog& records = log->get_records();
+           return records.get_state(records.get_tail().index).checkpoint().has_resume_sequence();
+         });
+}
+
 bool has_unreadable_segments(const ReplicaLogs& logs) {
   return std::any_of(logs.begin() + kSourceLog, logs.end(), [](const auto& log) {
     return log->get_store().get_archive().has_unreadable_segments();
@@ -84,7 +92,9 @@ ChannelReplica::ChannelReplica(Context& context, WalQueue& wal, RepairBudget& bu
       needs_initial_backfill_(contains_node(config.membership().replicas(), context.get_node_id())),
       timer_(context.get_timers(), std::move(on_timeout)) {
   environment_.get_learners = [this](LogNumber number) {
-    return find_learners(config_, logs_, number);
+    Learners learners = find_learners(config_, logs_, number);
+    learners.has_readers = number == kFrameLog && frame_feed_.has_readers();
+    return learners;
   };
   handle_config(config);
 }
@@ -162,7 +172,7 @@ void ChannelReplica::route_message(const NodeId& source, pb::Message message) {
     if (is_active() && config_.initialized()) handle_writer_message(source, message);
     if (is_active()) delay_tracker_.observe_logs();
     if (number != kFrameLog) return;
-    frame_feed_.push_records();
+    frame_feed_.push_records(std::chrono::milliseconds(body.append_request().slack_ms()));
     if (is_active()) session_.track_tail();
   }
 }
@@ -233,6 +243,11 @@ void ChannelReplica::handle_writer_message(const NodeId& source, const pb::Messa
     session_.record_claim();
   if (body.has_append_request()) {
     log.handle_append(source, body.append_request());
+    // The acknowledgements of earlier chunks share the sync of these frames, and its notices.
+    for (LogNumber number = kSourceLog; message.log_number() == kFrameLog && number < logs_.size();
+         ++number) {
+      logs_[number]->send_held_reply();
+    }
     if (std::ranges::any_of(body.append_request().records(), is_commit_record)) {
       send_due_status(/*has_notices=*/true);
     }
@@ -300,6 +315,7 @@ void ChannelReplica::renew_lease(const NodeId& source, MonotonicTime renewal_tim
   if (lease.needs_single_frames()) single_frame_request_time_ = context_.get_time();
   lease.set_needs_single_frames(context_.get_time() - single_frame_request_time_ <
                                 2 * context_.get_settings().lease_duration);
+  lease.set_is_ladder_idle(is_ladder_idle(logs_));
   lease.set_frame_commit_epoch(frame_commit.epoch);
   lease.set_frame_commit_index(frame_commit.index);
   if (lease.log_number() != kFrameLog &&
@@ -357,6 +373,11 @@ void ChannelReplica::schedule_tick() {
   MonotonicTime deadline =
       std::clamp(logs_[kFrameLog]->get_lease().get_vacancy_time(), tick_time_ + kVacantTickInterval,
                  tick_time_ + kMaxTickInterval);
+  // A peer that lags catches up from its second status.
+  if (status_interval_ == kStatusInterval) {
+    deadline =
+        std::min(deadline, std::max(status_time_ + kStatusInterval, tick_time_ + kMinTickInterval));
+  }
   for (auto& [number, supervisor] : supervisors_) {
     supervisor.check_progress();
     if (config_.initialized()) deadline = std::min(deadline, supervisor.get_deadline(config_));

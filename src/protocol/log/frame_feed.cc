@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kSubscriptionLifetime = 3s;
 constexpr std::size_t kBatchBytes = 256 << 10;
+constexpr Duration kMaxNoticeDelay = 20ms;  // A sync precedes it.
 
 }  // namespace
 
@@ -26,14 +27,23 @@ void FrameFeed::handle_request(const NodeId& source, LogNumber reader_log,
   push_records();
 }
 
-void FrameFeed::push_records() {
+void FrameFeed::push_records(Duration slack) {
   Batches batches;
   for (auto entry = subscriptions_.begin(); entry != subscriptions_.end();) {
     const auto& [reader, reader_log] = entry->first;
     entry = add_batches(reader, reader_log, entry->second, batches) ? std::next(entry)
                                                                     : subscriptions_.erase(entry);
   }
-  for (auto& [key, message] : batches) context_.send(std::get<NodeId>(key), std::move(message));
+  for (auto& [key, message] : batches) {
+    const NodeId& reader = std::get<NodeId>(key);
+    if (slack > kMinAheadFrameSlack) {
+      // The reader cannot use the records before this replica's sync notice or a peer's.
+      context_.send_lazily(reader, std::move(message), Lane::kStream,
+                           context_.get_time() + kMaxNoticeDelay);
+    } else {
+      context_.send(reader, std::move(message));
+    }
+  }
 }
 
 pb::Message FrameFeed::create_reply(LogNumber reader_log) const {

@@ -9,6 +9,10 @@
 
 namespace vmesh::log {
 
+// With this much takeover slack, the repair of lost frames delays no segment, so they need no
+// parity.
+inline constexpr Duration kMinAheadFrameSlack = 180ms;
+
 // Pushes the records of a replica's frame log to its subscribers as they arrive, so that they
 // travel while they commit. Subscribers on one node that need the same records get one message.
 class FrameFeed {
@@ -18,8 +22,10 @@ class FrameFeed {
 
   // `reader_log` is the rendition log that `source` writes.
   void handle_request(const NodeId& source, LogNumber reader_log, const pb::ReadRequest& request);
-  // Call after the log may have changed.
-  void push_records();
+  // Call after the log may have changed. `slack` is AppendRequest.slack_ms, if an append changed
+  // it.
+  void push_records(Duration slack = {});
+  [[nodiscard]] bool has_readers() const { return !subscriptions_.empty(); }
 
  private:
   struct Subscription {

@@ -136,7 +136,8 @@ void ReplicaLog::handle_append(const NodeId& source, const pb::AppendRequest& re
     if (result == pb::AppendReply::RESULT_MISSING_PREDECESSOR) {
       request_copy(request.catch_up_source());
     }
-    send_append_reply(source, request.epoch(), result, request.round());
+    send_append_reply(source, request.epoch(), result, request.round(),
+                      std::chrono::milliseconds(request.reply_delay_ms()));
   }
   // The peers' notices may have preceded the records.
   advance_commit(
@@ -214,7 +215,8 @@ void ReplicaLog::append_early_records() {
 }
 
 void ReplicaLog::send_append_reply(const NodeId& writer, Epoch epoch,
-                                   pb::AppendReply::Result result, std::uint64_t round) {
+                                   pb::AppendReply::Result result, std::uint64_t round,
+                                   Duration max_delay) {
   pb::Message message = context_.create_message(log_id_);
   pb::AppendReply& reply = *message.mutable_log()->mutable_append_reply();
   reply.set_result(result);
@@ -233,12 +235,25 @@ void ReplicaLog::send_append_reply(const NodeId& writer, Epoch epoch,
     if (is_set(version)) *reply.mutable_policy_version() = version;
   }
   const Learners learners = environment_.get_learners(log_id_.number);
+  reply.set_lacks_readers(!store_ && !learners.has_readers);
   // Any two acknowledgements commit. Otherwise the next one or the writer's probe replaces them.
   const Lane lane = learners.is_awaited && needs_reliable_reply_ ? Lane::kStream : Lane::kDatagram;
-  environment_.wal.send_after_sync(writer, std::move(message), lane);
-  for (const NodeId& replica : learners.replicas) environment_.wal.send_after_sync(replica, notice);
-  for (const NodeId& primary : learners.primaries) {
-    environment_.wal.send_after_sync(primary, notice, lane);
+  WalQueue& wal = environment_.wal;
+  held_reply_ = SendMessage{writer, lane, std::move(message)};
+  // A record that replicas await may have been lost before the one that allows the delay.
+  if (max_delay == Duration::zero() || !learners.replicas.empty()) {
+    send_held_reply();
+  } else {
+    reply_timer_.schedule_by(context_.get_time() + max_delay);
+  }
+  for (const NodeId& replica : learners.replicas) wal.send_after_sync(replica, notice, lane);
+  for (const NodeId& primary : learners.primaries) wal.send_after_sync(primary, notice, lane);
+}
+
+void ReplicaLog::send_held_reply() {
+  reply_timer_.cancel();
+  if (std::optional<SendMessage> send = std::exchange(held_reply_, {})) {
+    environment_.wal.send_after_sync(send->destination, std::move(send->message), send->lane);
   }
 }
 
@@ -371,12 +386,13 @@ void ReplicaLog::handle_tick() {
       std::max(kMinHeaderInterval, environment_.retention / kHeaderTimerCount);
   if (archive.get_retention_floor() != persisted_retention_floor_ ||
       (!archive.get_timers().is_empty() && context_.get_time() - header_time_ >= interval)) {
-    write_header();
+    environment_.wal.append_lazily(log_id_, create_header_entry());
   }
 }
 
 void ReplicaLog::persist_fence_change() {
   if (!lease_.take_fence_change()) return;
+  send_held_reply();  // No acknowledgement follows the grant of a higher epoch.
   std::erase_if(early_records_, [&](const auto& entry) {
     return entry.second.epoch() != lease_.get_promised_epoch();
   });
@@ -395,18 +411,20 @@ pb::LogHeader ReplicaLog::create_header() const {
   return header;
 }
 
-void ReplicaLog::write_header() {
+pb::WalEntry ReplicaLog::create_header_entry() {
   header_time_ = context_.get_time();
   if (store_) persisted_retention_floor_ = store_->get_archive().get_retention_floor();
   pb::WalEntry entry;
   *entry.mutable_log_header() = create_header();
-  environment_.wal.append(log_id_, std::move(entry));
+  return entry;
 }
+
+void ReplicaLog::write_header() { environment_.wal.append(log_id_, create_header_entry()); }
 
 void ReplicaLog::write_record(const pb::Record& record) {
   pb::WalEntry entry;
   *entry.mutable_record() = record;
-  environment_.wal.append(log_id_, std::move(entry));
+  environment_.wal.append_lazily(log_id_, std::move(entry));  // Its acknowledgement syncs it.
   if (!record.chunk().ends_segment() && !record.chunk().has_part_end()) return;
   const pb::Checkpoint& checkpoint = record.state().checkpoint();
   Event event{.severity = Severity::kDebug,

@@ -21,6 +21,7 @@ struct Learners {
   std::vector<NodeId> replicas;   // Set if the commit changes a playlist, or ends a session.
   std::vector<NodeId> primaries;  // Set for the frame log.
   bool is_awaited = false;        // A late commit would delay a segment or a part.
+  bool has_readers = false;       // This replica pushes the log's records to some node.
 };
 
 // What the logs of one channel share on a replica. Owned by ChannelReplica.
@@ -56,6 +57,9 @@ class ReplicaLog {
   // Renews `lease`, and fills in its reply fields.
   void handle_heartbeat(const NodeId& source, MonotonicTime renewal_time,
                         pb::Heartbeat::Lease& lease);
+
+  // Syncs and sends the acknowledgement that waits for AppendRequest.reply_delay_ms, if any.
+  void send_held_reply();
 
   // `source` sent `notice` under `membership`.
   void handle_sync_notice(const NodeId& source, const pb::AppendReply& notice,
@@ -112,9 +116,10 @@ class ReplicaLog {
   // this replica's only durable copy of a saved segment.
   [[nodiscard]] bool adopt_base(const pb::LogBase& base);
   void send_append_reply(const NodeId& writer, Epoch epoch, pb::AppendReply::Result result,
-                         std::uint64_t round);
+                         std::uint64_t round, Duration max_delay = {});
   void persist_fence_change();
   [[nodiscard]] pb::LogHeader create_header() const;
+  [[nodiscard]] pb::WalEntry create_header_entry();
   void write_header();
   void write_record(const pb::Record& record);
 
@@ -136,6 +141,8 @@ class ReplicaLog {
   MonotonicTime header_time_ = context_.get_time();  // When the retention timers were last saved.
   bool needs_reliable_reply_ = true;                 // From the last append.
   Throttle rejection_throttle_;
+  std::optional<SendMessage> held_reply_;  // The next acknowledgement replaces it.
+  Timer reply_timer_{context_.get_timers(), [this] { send_held_reply(); }};
 };
 
 using ReplicaLogs = std::vector<std::unique_ptr<ReplicaLog>>;  // By log number.

@@ -8,7 +8,7 @@
 namespace vmesh::log {
 namespace {
 
-constexpr Duration kReportLifetime = 25s;   // A standby reports to the replicas every 10 s.
+constexpr Duration kReportLifetime = 35s;   // A standby reports to the replicas within 30 s.
 constexpr Duration kShortageLifetime = 3s;  // Covers the wakeups of all candidates.
 
 }  // namespace

@@ -57,19 +57,19 @@ void TakeoverSlack::observe_input(const pb::ChannelConfig& config, const pb::Fra
   input_duration_ = get_segment_progress(input);
   // The frame that waited least gives the best estimate.
   due_time_ = std::min(due_time_, now + expected_duration_ - input_duration_);
-  load_ = get_load(config, number_, input.fps());
+  load_ = is_ladder_idle_ && number_ == kFrameLog ? 0 : get_load(config, number_, input.fps());
 }
 
 Duration TakeoverSlack::get_slack(const pb::LogState& sent, const pb::LogState& committed,
                                   MonotonicTime now) const {
   if (sent.checkpoint().paused() && committed.checkpoint().paused()) return kSegmentDuration;
-  const Sequence committed_sequence = committed.has_frames()
-                                          ? committed.frames().next_sequence()
-                                          : committed.checkpoint().next_sequence();
-  if (due_time_ == kDistantPast || committed_sequence > sequence_) return {};
-  if (committed_sequence < sequence_) {
+  // Primaries learn of a frame's commit without its writer, but a segment needs a commit record.
+  const Sequence finished_sequence =
+      sent.has_frames() ? sent.frames().next_sequence() : committed.checkpoint().next_sequence();
+  if (due_time_ == kDistantPast || finished_sequence > sequence_) return {};
+  if (finished_sequence < sequence_) {
     // Frequent heartbeats cannot save a segment that is late already, and would delay it further.
-    const auto segment_count = static_cast<std::int64_t>(sequence_ - committed_sequence);
+    const auto segment_count = static_cast<std::int64_t>(sequence_ - finished_sequence);
     return now - (due_time_ - segment_count * expected_duration_) - kMaxCommitDuration;
   }
   const Duration remaining = std::max(expected_duration_ - get_segment_progress(sent), {});

@@ -17,12 +17,15 @@ class TakeoverSlack {
   // `input` is the state after a record of the frame log that has just reached this node.
   void observe_input(const pb::ChannelConfig& config, const pb::FrameState& input,
                      MonotonicTime now);
+  // See Heartbeat.Lease.is_ladder_idle.
+  void set_ladder_idle(bool is_ladder_idle) { is_ladder_idle_ = is_ladder_idle; }
   // `sent` and `committed` are the states after the last such records of this log. May be negative.
   [[nodiscard]] Duration get_slack(const pb::LogState& sent, const pb::LogState& committed,
                                    MonotonicTime now) const;
 
  private:
   LogNumber number_;
+  bool is_ladder_idle_ = false;
   Sequence sequence_ = 0;      // The input's segment in progress.
   Duration input_duration_{};  // Of its frames so far.
   Duration expected_duration_ = std::chrono::seconds(ingest::kSegmentSeconds);

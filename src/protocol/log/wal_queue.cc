@@ -10,10 +10,18 @@ namespace {
 constexpr std::uint64_t kMaxUnsyncedBytes = 64 << 20;
 constexpr std::size_t kMaxWaitingMessages = 16384;
 constexpr Duration kSyncTimeout = 10s;
+constexpr Duration kMaxLazyDelay = 1s;
+// More would lengthen the sync that takes them along.
+constexpr std::size_t kMaxLazyBytes = 256 << 10;
 
 }  // namespace
 
 void WalQueue::append(LogId log_id, pb::WalEntry entry) {
+  append_lazily(log_id, std::move(entry));
+  submit_entries();
+}
+
+void WalQueue::append_lazily(LogId log_id, pb::WalEntry entry) {
   if (state_ == State::kFailed) return;
   entry.set_channel_id(log_id.channel_id);
   entry.set_log_number(log_id.number);
@@ -26,10 +34,21 @@ void WalQueue::append(LogId log_id, pb::WalEntry entry) {
   ChannelBytes& channel_bytes = channel_bytes_[log_id.channel_id];
   channel_bytes.total += bytes.size();
   channel_bytes.in_file += bytes.size();
-  context_.emit(AppendWal{++last_entry_number_, std::move(bytes)});
+  lazy_byte_count_ += bytes.size();
+  lazy_entries_.push_back({++last_entry_number_, std::move(bytes)});
+  submit_timer_.schedule_by(context_.get_time() + kMaxLazyDelay);
+  if (lazy_byte_count_ >= kMaxLazyBytes) submit_entries();
+}
+
+void WalQueue::submit_entries() {
+  for (AppendWal& entry : lazy_entries_) context_.emit(std::move(entry));
+  lazy_entries_.clear();
+  lazy_byte_count_ = 0;
+  submit_timer_.cancel();
 }
 
 void WalQueue::send_after_sync(const NodeId& destination, pb::Message message, Lane lane) {
+  submit_entries();
   if (is_synced(last_entry_number_) || has_defect("no_sync")) {
     context_.send(destination, std::move(message), lane);
   } else if (state_ != State::kFailed && waiting_messages_.size() < kMaxWaitingMessages) {
@@ -45,6 +64,7 @@ void WalQueue::report_after_sync(Event event) {
 }
 
 void WalQueue::rotate() {
+  submit_entries();
   file_byte_count_ = 0;
   for (auto& [channel_id, bytes] : channel_bytes_) bytes.in_file = 0;
   file_entry_number_ = last_entry_number_ + 1;
@@ -66,7 +86,10 @@ void WalQueue::begin_recovery() {
   rotate();
 }
 
-void WalQueue::end_recovery() { recovery_entry_number_ = last_entry_number_; }
+void WalQueue::end_recovery() {
+  submit_entries();
+  recovery_entry_number_ = last_entry_number_;
+}
 
 void WalQueue::handle_synced(const WalSynced& synced) {
   if (state_ == State::kFailed) return;
@@ -100,6 +123,8 @@ void WalQueue::handle_failed(const WalFailed& failed) {
   synced_entry_number_ = last_entry_number_;
   unsynced_sizes_.clear();
   unsynced_byte_count_ = 0;
+  lazy_entries_.clear();
+  lazy_byte_count_ = 0;
   waiting_messages_.clear();
   waiting_events_.clear();
 }

@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "log/disk_lineage.h"
 #include "log/segment_write_monitor.h"
@@ -27,6 +28,8 @@ class WalQueue {
 
   // Does nothing while the disk has failed: recovery writes the whole state again.
   void append(LogId log_id, pb::WalEntry entry);
+  // The same, but `entry` waits up to a second for the sync of another entry or of a message.
+  void append_lazily(LogId log_id, pb::WalEntry entry);
 
   // Sends `message` once every entry appended so far is durable, or drops it if the disk fails.
   void send_after_sync(const NodeId& destination, pb::Message message, Lane lane = Lane::kStream);
@@ -75,6 +78,8 @@ class WalQueue {
     std::uint64_t in_file = 0;  // The current one.
   };
 
+  void submit_entries();
+
   Context& context_;
   DiskLineage lineage_;
   State state_ = State::kHealthy;
@@ -91,6 +96,9 @@ class WalQueue {
   std::map<ChannelId, ChannelBytes> channel_bytes_;
   std::deque<std::pair<std::uint64_t, SendMessage>> waiting_messages_;
   std::deque<std::pair<std::uint64_t, Event>> waiting_events_;
+  std::vector<AppendWal> lazy_entries_;  // The newest entries, which the host does not have yet.
+  std::size_t lazy_byte_count_ = 0;
+  Timer submit_timer_{context_.get_timers(), [this] { submit_entries(); }};
 };
 
 }  // namespace vmesh::log

@@ -9,6 +9,7 @@
 #include "core/defects.h"
 #include "core/playback.h"
 #include "log/commit_record.h"
+#include "log/frame_feed.h"
 #include "log/link_delay.h"
 #include "runtime/congestion.h"
 
@@ -26,15 +27,18 @@ constexpr Duration kExpiryMargin = 10ms;
 constexpr Duration kSuspensionTimeout = 100ms;
 // A lease outlasts the start of a joint phase, which may lack a quorum until the new member votes.
 constexpr Duration kJointExtension = 1s;
-// The share of the takeover slack that the heartbeat interval uses. All of it would make a failure
-// at any phase of a segment as slow as one at the worst phase.
-constexpr double kUsedSlackRatio = 2.0 / 3;
+// The share of the takeover slack that a primary's heartbeat interval uses. All of it would make a
+// failure at any phase of a segment as slow as one at the worst phase. An ingest node uses all,
+// since a publisher that resumes waits for no lease.
+constexpr double kUsedSlackRatio = 3.0 / 4;
 // Two of three acknowledgements are then lost for about one commit in 400.
 constexpr double kMaxUnrepairedLossRatio = 0.03;
-// With this much takeover slack, a repair delays no segment, so an append needs no parity. A
-// primary reads frames from one replica, and so waits for that replica's repair.
+// With this much takeover slack, a repair delays no segment, so a message needs no parity.
 constexpr Duration kMinAheadChunkSlack = 60ms;
-constexpr Duration kMinAheadFrameSlack = 300ms;
+// One packet, which needs no parity if any two replicas suffice.
+constexpr std::size_t kMaxSmallBatchBytes = 1000;
+constexpr Duration kMaxFrameReplyDelay = 450ms;  // Keeps a publisher's ACK within 1 s.
+constexpr Duration kFrameDelayMargin = 100ms;
 constexpr int kMaxEpochChangeCount = 8;
 constexpr Duration kMaxUnbatchedLoadDelay = 100ms;  // The default period of a CPU quota.
 constexpr Duration kMaxOverloadBatchDuration = 700ms;
@@ -137,6 +141,17 @@ pb::Message Writer::create_append(const Replica& replica) const {
 }
 
 void Writer::append(pb::Record record, MonotonicTime deadline, MonotonicTime next_record_time) {
+  batch_frame_delay_ = {};
+  add_to_batch(std::move(record), deadline, next_record_time);
+}
+
+void Writer::append_lazily(pb::Record record, MonotonicTime deadline, Duration frame_delay) {
+  batch_frame_delay_ = std::min(batch_frame_delay_, frame_delay);
+  add_to_batch(std::move(record), deadline, kDistantPast);
+}
+
+void Writer::add_to_batch(pb::Record record, MonotonicTime deadline,
+                          MonotonicTime next_record_time) {
   state_ = record.state();
   if (state_.has_frames()) observe_input(state_.frames());
   if (record.has_frame() && state_.frames().segment_frame_count() != 0) {
@@ -161,6 +176,21 @@ void Writer::observe_input(const pb::FrameState& input) {
                        context_.get_time());
 }
 
+// The notices of those frames came with the acknowledgement of each chunk that had arrived, so one
+// that is missing has been due since it was sent.
+void Writer::observe_frame_commit() {
+  const MonotonicTime now = context_.get_time();
+  if (uncommitted_.empty() || reply_due_times_.front() <= now ||
+      now - append_times_.front() <
+          get_quorum_delay(context_, get_membership(), get_retry_interval)) {
+    return;
+  }
+  reply_due_times_.front() = append_times_.front();
+  // The acknowledgement of the third replica may still be on its way.
+  progress_time_ = now;
+  schedule_timeout();
+}
+
 void Writer::send_batch() {
   update_membership();
   for (pb::Record& record : batch_) {
@@ -171,27 +201,61 @@ void Writer::send_batch() {
     record.set_commit_index(commit_index_);
     if (is_set(policy_version_)) *record.mutable_policy_version() = policy_version_;
   }
+  const MonotonicTime now = context_.get_time();
   const bool is_reliable = needs_reliable_replies();
-  // Two replicas commit these records, and the next append shows the third what it has lost.
-  const bool is_ahead =
-      !is_reliable &&
-      get_slack() > (log_id_.number == kFrameLog ? kMinAheadFrameSlack : kMinAheadChunkSlack);
+  const Duration slack = is_reliable ? Duration::zero() : get_slack();
+  const Duration reply_delay = is_reliable ? Duration::zero() : compute_reply_delay();
+  const bool is_frame_log = log_id_.number == kFrameLog;
+  // After the loss of both, a successor would wait for the repair of either other replica.
+  const bool is_redundant =
+      !is_reliable && batch_bytes_ <= kMaxSmallBatchBytes && !shares_failure_with_replica();
   for (const auto& [node_id, replica] : replicas_) {
     pb::Message message = create_append(replica);
-    message.mutable_log()->mutable_append_request()->set_needs_reliable_reply(is_reliable);
-    message.mutable_log()->mutable_append_request()->mutable_records()->Add(batch_.begin(),
-                                                                            batch_.end());
+    pb::AppendRequest& request = *message.mutable_log()->mutable_append_request();
+    request.set_needs_reliable_reply(is_reliable);
+    request.set_reply_delay_ms(reply_delay / 1ms);
+    if (is_frame_log) request.set_slack_ms(slack / 1ms);
+    request.mutable_records()->Add(batch_.begin(), batch_.end());
+    // Two replicas commit these records, and the next append shows the third what it has lost. A
+    // primary reads frames from one replica, and so waits for that replica's repair.
+    const bool is_ahead =
+        is_frame_log
+            ? slack > kMinAheadFrameSlack || (is_redundant && !replica.has_readers)
+            : slack > kMinAheadChunkSlack || (is_redundant && reply_delay > Duration::zero());
     context_.send(node_id, std::move(message), Lane::kStream,
                   is_ahead ? Urgency::kAhead : Urgency::kAwaited);
-    context_.get_liveness_sessions().handle_append(node_id);
+    context_.get_liveness_sessions().handle_append(
+        node_id, is_reliable ? Duration::zero() : batch_frame_delay_);
   }
-  if (uncommitted_.empty()) progress_time_ = context_.get_time();
+  if (uncommitted_.empty()) progress_time_ = now;
   uncommitted_bytes_ += std::exchange(batch_bytes_, 0);
-  append_times_.insert(append_times_.end(), batch_.size(), context_.get_time());
+  // An acknowledgement also covers the earlier records.
+  reply_due_times_.erase(std::ranges::upper_bound(reply_due_times_, now + reply_delay),
+                         reply_due_times_.end());
+  reply_due_times_.resize(uncommitted_.size() + batch_.size(), now + reply_delay);
+  append_times_.insert(append_times_.end(), batch_.size(), now);
+  batch_frame_delay_ = Duration::max();
   std::ranges::move(batch_, std::back_inserter(uncommitted_));
   batch_.clear();
   batch_deadline_ = MonotonicTime::max();
   schedule_timeout();
+}
+
+Duration Writer::compute_reply_delay() const {
+  if (batch_frame_delay_ > Duration::zero()) return batch_frame_delay_ + kFrameDelayMargin;
+  if (batch_.size() == 1 || !std::ranges::all_of(batch_, &pb::Record::has_frame) ||
+      state_.frames().segment_frame_count() == 0) {
+    return {};
+  }
+  // Frames are answered when a heartbeat needs its reply, if the next batch leaves before that.
+  const MonotonicTime now = context_.get_time();
+  MonotonicTime time = (append_times_.empty() ? now : append_times_.front()) + kMaxFrameReplyDelay;
+  for (const auto& [node_id, replica] : replicas_) {
+    time = std::min(time, replica.renewal_time + context_.get_settings().heartbeat_interval);
+  }
+  const Duration expected_gap =  // Batches shrink.
+      std::ssize(batch_) * Duration(1s) / std::max(state_.frames().fps(), 1U);
+  return time - now > expected_gap + kUrgentHeartbeatInterval ? time - now : Duration::zero();
 }
 
 void Writer::handle_append_reply(const NodeId& source, const pb::Message& message) {
@@ -214,6 +278,7 @@ void Writer::handle_append_reply(const NodeId& source, const pb::Message& messag
   }
   if (reply.result() != pb::AppendReply::RESULT_ACCEPTED) return;
 
+  replica.has_readers = !reply.lacks_readers();
   raise_policy_version(policy_version_, reply.policy_version());
   commit_tracker_.add_acknowledgement(source, reply, get_membership());
   if (get_synced_index(source) >= commit_index_) catch_up_source_ = source;
@@ -243,6 +308,7 @@ void Writer::advance_commit() {
     committed_state_ = std::move(*record.mutable_state());
     uncommitted_.pop_front();
     append_times_.pop_front();
+    reply_due_times_.pop_front();
   }
   if (!appends_commit_record || has_ended()) return;
   pb::Record commit_record;
@@ -260,6 +326,7 @@ void Writer::handle_heartbeat_reply(const NodeId& source, MonotonicTime renewal_
     return;
   }
   Replica& replica = replicas_.at(source);
+  slack_.set_ladder_idle(lease.is_ladder_idle());
   replica.renewal_time = std::max(replica.renewal_time, renewal_time);
   const pb::Membership& membership = get_membership();
   const MonotonicTime quorum_time = get_quorum_renewal_time(membership);
@@ -304,15 +371,33 @@ Duration Writer::get_renewal_age() const {
   return age - get_quorum_allowance(context_, get_membership());
 }
 
+MonotonicTime Writer::get_silence_start_time() const {
+  MonotonicTime due_time = MonotonicTime::max();
+  for (const auto& [node_id, replica] : replicas_) {
+    due_time = std::min(due_time, context_.get_liveness_sessions().get_reply_due_time(node_id));
+  }
+  return replicas_.empty()
+             ? renewal_time_
+             : std::max(renewal_time_, due_time - context_.get_settings().heartbeat_interval);
+}
+
+Duration Writer::get_silence() const {
+  return get_renewal_age() - (get_silence_start_time() - renewal_time_);
+}
+
+MonotonicTime Writer::get_wait_start_time() const {
+  return std::max(progress_time_, reply_due_times_.front());
+}
+
 void Writer::schedule_timeout() {
   if (has_ended()) return;
-  MonotonicTime time = renewal_time_ + context_.get_settings().lease_duration / 4;
+  MonotonicTime time = get_silence_start_time() + context_.get_settings().lease_duration / 4;
   if (time <= context_.get_time()) time += get_quorum_load_delay(context_, get_membership());
   for (const auto& [node_id, replica] : replicas_) {
     if (replica.needs_retransmission) {
       time = std::min(time, replica.retry_time + get_retry_interval(context_, node_id));
     } else if (!uncommitted_.empty()) {
-      time = std::min(time, progress_time_ + get_retry_interval(context_, node_id));
+      time = std::min(time, get_wait_start_time() + get_retry_interval(context_, node_id));
     }
   }
   timer_.schedule(
@@ -335,7 +420,7 @@ void Writer::handle_timeout() {
                                   std::exchange(timeout_time_, context_.get_time()) -
                                   kUrgentHeartbeatInterval;
   if (!has_ended()) {
-    if (get_renewal_age() - std::max(stall_duration, get_queue_onset_delay()) >=
+    if (get_silence() - std::max(stall_duration, get_queue_onset_delay()) >=
             context_.get_settings().lease_duration + kSuspensionTimeout &&
         !ignores_deposition()) {
       context_.report(
@@ -351,7 +436,8 @@ void Writer::handle_timeout() {
 
 void Writer::repeat_appends() {
   const MonotonicTime now = context_.get_time();
-  const Duration commit_wait = uncommitted_.empty() ? Duration::zero() : now - progress_time_;
+  const Duration commit_wait =
+      uncommitted_.empty() ? Duration::zero() : now - get_wait_start_time();
   for (auto& [node_id, replica] : replicas_) {
     const Duration retry_interval = get_retry_interval(context_, node_id);
     const bool waiting = commit_wait >= retry_interval && get_synced_index(node_id) < tail_.index;
@@ -390,7 +476,8 @@ void Writer::retransmit(const NodeId& node_id, Replica& replica) {
 }
 
 Duration Writer::get_commit_lag() const {
-  return append_times_.empty() ? Duration::zero() : context_.get_time() - append_times_.front();
+  if (uncommitted_.empty()) return {};
+  return std::max(context_.get_time() - reply_due_times_.front(), {});
 }
 
 pb::Heartbeat::Lease Writer::create_lease() const {
@@ -400,19 +487,20 @@ pb::Heartbeat::Lease Writer::create_lease() const {
   lease.set_epoch(epoch_);
   lease.set_commit_index(commit_index_);
   lease.set_needs_single_frames(needs_single_frames_);
-  lease.set_awaits_network(awaits_input_ || !uncommitted_.empty());
+  lease.set_awaits_network(
+      awaits_input_ || (!uncommitted_.empty() && reply_due_times_.front() <= context_.get_time()));
   return lease;
 }
 
 Duration Writer::get_heartbeat_interval() const {
   const Settings& settings = context_.get_settings();
-  const Duration renewal_age = get_renewal_age();
   // A short outage then costs the lease no further interval.
-  if (renewal_age >= settings.lease_duration / 2) return kUrgentHeartbeatInterval;
-  if (commit_index_ == 0 || renewal_age >= settings.lease_duration / 4) {
+  if (get_renewal_age() >= settings.lease_duration / 2) return kUrgentHeartbeatInterval;
+  if (commit_index_ == 0 || get_silence() >= settings.lease_duration / 4) {
     return settings.heartbeat_interval;
   }
-  return settings.heartbeat_interval + from_seconds(kUsedSlackRatio * to_seconds(get_slack()));
+  const double ratio = log_id_.number == kFrameLog ? 1 : kUsedSlackRatio;
+  return settings.heartbeat_interval + from_seconds(ratio * to_seconds(get_slack()));
 }
 
 Duration Writer::get_slack() const {
@@ -421,17 +509,30 @@ Duration Writer::get_slack() const {
 }
 
 bool Writer::needs_reliable_replies() const {
-  return std::ranges::any_of(replicas_,
-                             [&](const auto& entry) {
-                               const auto& [node_id, replica] = entry;
-                               const LinkEstimate link = context_.get_link(node_id);
-                               return context_.get_time() - replica.renewal_time -
-                                              link.processing_delay -
-                                              get_congestion_allowance(link) >=
-                                          context_.get_settings().lease_duration / 4 ||
-                                      replica.full || link.loss_ratio > kMaxUnrepairedLossRatio;
-                             }) ||
-         commit_index_ == 0;
+  const Settings& settings = context_.get_settings();
+  const auto is_unreliable = [&](const auto& entry) {
+    const auto& [node_id, replica] = entry;
+    const LinkEstimate link = context_.get_link(node_id);
+    const MonotonicTime silence_start_time = std::max(
+        replica.renewal_time,
+        context_.get_liveness_sessions().get_reply_due_time(node_id) - settings.heartbeat_interval);
+    return context_.get_time() - silence_start_time - link.processing_delay -
+                   get_congestion_allowance(link) >=
+               settings.lease_duration / 4 ||
+           replica.full || link.loss_ratio > kMaxUnrepairedLossRatio;
+  };
+  // With two replicas in one zone, every commit needs the third.
+  return commit_index_ == 0 || !get_membership().same_zone_replicas().empty() ||
+         std::ranges::any_of(replicas_, is_unreliable);
+}
+
+bool Writer::shares_failure_with_replica() const {
+  const pb::NodeInfo& self = context_.get_settings().self;
+  return std::ranges::any_of(replicas_, [&](const auto& entry) {
+    const pb::NodeInfo* node = context_.get_directory().find_node(entry.first);
+    return node == nullptr || node->cabinet() == self.cabinet() ||
+           (!self.zone().empty() && node->zone() == self.zone());
+  });
 }
 
 MonotonicTime Writer::get_renewal_time(const NodeId& replica) const {
@@ -476,7 +577,7 @@ bool Writer::has_capacity() const { return uncommitted_bytes_ < kMaxUncommittedB
 
 Duration Writer::get_stall_duration() const {
   if (uncommitted_.empty()) return {};
-  const Duration wait = context_.get_time() - progress_time_;
+  const Duration wait = std::max(context_.get_time() - get_wait_start_time(), {});
   if (wait <= context_.get_settings().lease_duration) return wait;
   // A wait that load causes is no stall, and a reconnection would only lengthen it.
   if (is_quorum_congested(context_, get_membership()))

@@ -47,6 +47,11 @@ class Writer final : public LeaseHolder {
   // deadline.
   void append(pb::Record record, MonotonicTime deadline = kDistantPast,
               MonotonicTime next_record_time = kDistantPast);
+  // The same for a chunk whose commit nobody awaits. The replicas sync and acknowledge it together
+  // with the next frames, which they are expected to have within `frame_delay`.
+  void append_lazily(pb::Record record, MonotonicTime deadline, Duration frame_delay);
+  // A primary calls this when further frames are committed.
+  void observe_frame_commit();
   // Sends the appended records without waiting for their deadline.
   void flush_batch() {
     if (!batch_.empty()) send_batch();
@@ -81,7 +86,7 @@ class Writer final : public LeaseHolder {
   // How long the oldest uncommitted record has waited since the last commit. Beyond a lease
   // duration, this omits the delay that load explains.
   [[nodiscard]] Duration get_stall_duration() const;
-  // How long ago the oldest uncommitted record was sent.
+  // For how long the acknowledgement of the oldest uncommitted record has been due.
   [[nodiscard]] Duration get_commit_lag() const;
   // True if a replica's last answer was that it has no memory or disk space.
   [[nodiscard]] bool is_replica_full() const;
@@ -95,6 +100,7 @@ class Writer final : public LeaseHolder {
     bool needs_retransmission = false;
     bool has_partial_retransmission = false;  // Its acceptance sends the next part.
     bool full = false;
+    bool has_readers = true;                  // See AppendReply.
     MonotonicTime retry_time = kDistantPast;  // Of the last probe or retransmission.
   };
 
@@ -108,10 +114,20 @@ class Writer final : public LeaseHolder {
   void detach_lease();
   // Returns the time since a quorum's renewal, less what the replicas add to the lease.
   [[nodiscard]] Duration get_renewal_age() const;
+  // The same, without the time for which this node has allowed the replicas to hold their replies.
+  [[nodiscard]] Duration get_silence() const;
+  [[nodiscard]] MonotonicTime get_silence_start_time() const;
+  // Requires an uncommitted record.
+  [[nodiscard]] MonotonicTime get_wait_start_time() const;
+  // Returns how long the replicas may hold their acknowledgements of batch_.
+  [[nodiscard]] Duration compute_reply_delay() const;
+  void add_to_batch(pb::Record record, MonotonicTime deadline, MonotonicTime next_record_time);
   [[nodiscard]] Duration get_queue_onset_delay() const;
   [[nodiscard]] Duration get_slack() const;
   // True unless every replica has recently answered, over a link with little loss.
   [[nodiscard]] bool needs_reliable_replies() const;
+  // True if one failure can take both this node and a replica.
+  [[nodiscard]] bool shares_failure_with_replica() const;
   void schedule_timeout();
   void handle_timeout();
   void repeat_appends();
@@ -134,8 +150,10 @@ class Writer final : public LeaseHolder {
   std::vector<pb::Record> batch_;  // Not sent yet.
   std::size_t batch_bytes_ = 0;
   MonotonicTime batch_deadline_ = MonotonicTime::max();
+  Duration batch_frame_delay_ = Duration::max();  // 0 unless all of batch_ was appended lazily.
   std::deque<pb::Record> uncommitted_;
-  std::deque<MonotonicTime> append_times_;  // Of uncommitted_.
+  std::deque<MonotonicTime> append_times_;     // Of uncommitted_.
+  std::deque<MonotonicTime> reply_due_times_;  // Of uncommitted_, in ascending order.
   std::size_t uncommitted_bytes_ = 0;
   bool needs_single_frames_ = false;
   bool awaits_input_ = false;

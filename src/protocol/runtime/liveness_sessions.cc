@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t kMaxRenewalSize = 71;
 constexpr std::size_t kMaxReleaseSize = 134;
 constexpr int kOverloadIntervalFactor = 3;
+// A lost heartbeat is then repeated before the replica considers its leases overdue.
+constexpr Duration kMaxNoticeDelay = 230ms;
 
 }  // namespace
 
@@ -43,8 +45,9 @@ void LivenessSessions::release_lease(const NodeId& replica, const pb::Heartbeat:
   session.next_time = std::min(session.next_time, context_.get_time());
 }
 
-void LivenessSessions::handle_append(const NodeId& replica) {
-  use_session(replica).has_append = true;
+void LivenessSessions::handle_append(const NodeId& replica, Duration notice_delay) {
+  std::optional<Duration>& delay = use_session(replica).notice_delay;
+  delay = std::min(delay.value_or(notice_delay), notice_delay);
 }
 
 void LivenessSessions::handle_reply(const NodeId& replica, const pb::Heartbeat& reply) {
@@ -79,10 +82,10 @@ void LivenessSessions::flush_sessions() {
       sessions_.erase(entry);
       continue;
     }
-    if (session.has_append || session.next_time <= now) {
+    if (session.notice_delay || session.next_time <= now) {
       const Duration interval = compute_interval(session);
       if (should_join_append(session, interval)) send_heartbeat(session, interval);
-      session.has_append = false;
+      session.notice_delay.reset();
     }
     schedule_heartbeat(session);
   }
@@ -147,11 +150,22 @@ void LivenessSessions::send_heartbeat(Session& session, Duration interval) {
   const MonotonicTime confirmed_time = get_confirmed_time(session);
   // Covers a late timer, and the sync before the reply to an append.
   const Duration tolerance = settings.heartbeat_interval / 5;
+  session.reply_due_time = kDistantPast;
   if (session.releases.empty()) {
     header.set_omits_reply(now + interval <=
                            confirmed_time + settings.heartbeat_interval + tolerance);
-    if (session.has_append)
-      header.set_reply_delay_ms(std::max(confirmed_time - now, tolerance) / 1ms);
+    if (session.notice_delay > Duration::zero() && session.notice_delay <= kMaxNoticeDelay &&
+        now <= confirmed_time + 2 * settings.heartbeat_interval) {
+      // The next heartbeat needs the reply for its echo.
+      session.reply_due_time =
+          now + std::min(kMaxNoticeDelay,
+                         std::max(interval - context_.get_link(session.replica).round_trip,
+                                  settings.heartbeat_interval));
+    }
+    if (session.notice_delay) {
+      header.set_reply_delay_ms(
+          std::max({confirmed_time - now, session.reply_due_time - now, tolerance}) / 1ms);
+    }
   }
   std::vector<pb::Heartbeat::Lease> leases;
   leases.reserve(session.holders.size() + session.releases.size());
@@ -186,8 +200,8 @@ void LivenessSessions::schedule_heartbeat(Session& session) {
   if (session.send_time < confirmed_time + get_lease_grace(settings) +
                               get_congestion_allowance(link, get_holder_congestion(link))) {
     const Duration delay = std::min(link.get_load_delay(), settings.lease_duration / 3);
-    time = std::min(
-        time, std::max(session.send_time, confirmed_time) + settings.heartbeat_interval + delay);
+    time = std::min(time, std::max({session.send_time, confirmed_time, session.reply_due_time}) +
+                              settings.heartbeat_interval + delay);
   }
   session.timer.schedule(time);
 }
@@ -199,12 +213,18 @@ Duration LivenessSessions::get_silence(const NodeId& replica) const {
   MonotonicTime due_time =
       link.last_ack_time + std::max(settings.heartbeat_interval, settings.lease_duration / 6);
   if (const auto entry = sessions_.find(replica); entry != sessions_.end()) {
+    due_time = std::max(due_time, entry->second.reply_due_time + settings.heartbeat_interval);
     for (const LeaseHolder* holder : entry->second.holders) {
       due_time =
           std::max(due_time, holder->get_renewal_time(replica) + 2 * settings.heartbeat_interval);
     }
   }
   return context_.get_time() - due_time - link.processing_delay;
+}
+
+MonotonicTime LivenessSessions::get_reply_due_time(const NodeId& replica) const {
+  const auto entry = sessions_.find(replica);
+  return entry == sessions_.end() ? kDistantPast : entry->second.reply_due_time;
 }
 
 MonotonicTime answer_heartbeat(const Context& context, const NodeId& holder,

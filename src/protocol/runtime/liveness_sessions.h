@@ -66,8 +66,9 @@ class LivenessSessions {
   void detach_lease(const NodeId& replica, const LeaseHolder& holder);
   // Requires lease.release.
   void release_lease(const NodeId& replica, const pb::Heartbeat::Lease& lease);
-  // The current input sends records to `replica`, which will answer them.
-  void handle_append(const NodeId& replica);
+  // The current input sends records to `replica`. If `notice_delay` is above 0, `replica` sends
+  // this node a sync notice within that time, for which the reply to a heartbeat may wait.
+  void handle_append(const NodeId& replica, Duration notice_delay = {});
   void handle_reply(const NodeId& replica, const pb::Heartbeat& reply);
   // Call once the holders of a deleted channel have released their leases.
   void handle_channel_change(ChannelId channel_id);
@@ -76,6 +77,8 @@ class LivenessSessions {
 
   // Returns for how long `replica` has been silent although a reply was due. May be negative.
   [[nodiscard]] Duration get_silence(const NodeId& replica) const;
+  // Returns the time until which `replica` may hold the reply to the last heartbeat for a notice.
+  [[nodiscard]] MonotonicTime get_reply_due_time(const NodeId& replica) const;
 
  private:
   struct Release {
@@ -91,7 +94,8 @@ class LivenessSessions {
     std::optional<std::int64_t> reply_time_ns;
     MonotonicTime send_time = kDistantPast;  // Of the last heartbeat.
     MonotonicTime next_time = kDistantPast;  // What it stated, or earlier.
-    bool has_append = false;                 // In the current input.
+    MonotonicTime reply_due_time = kDistantPast;
+    std::optional<Duration> notice_delay;  // Set if the current input has an append.
     Timer timer;
   };
 

@@ -18,19 +18,20 @@ class PiggybackQueue {
 
   // `message` is sent at `deadline` at the latest.
   void push_message(SendMessage message, MonotonicTime deadline);
-  // Appends the messages of each peer that `effects` sends to.
+  // Inserts the messages of each peer that `effects` sends to, before the first such effect.
   void attach_messages();
 
  private:
   struct Peer {
     Peer(PiggybackQueue& queue, const NodeId& id)
-        : timer(queue.timers_, [&queue, id] { queue.release_messages(id); }) {}
+        : timer(queue.timers_,
+                [&queue, id] { queue.release_messages(id, queue.effects_.size()); }) {}
 
     std::vector<SendMessage> messages;
     Timer timer;
   };
 
-  void release_messages(const NodeId& peer);
+  void release_messages(const NodeId& peer, std::size_t effect_index);
 
   TimerQueue& timers_;
   std::vector<Effect>& effects_;

@@ -18,6 +18,8 @@ namespace {
 constexpr std::size_t kMaxChunkBytes = 2 << 20;
 // Of a chunk whose frames arrive singly, because its encoder or its viewers have no slack.
 constexpr Duration kMaxShortChunkDuration = 200ms;
+// Of a segment's last chunk for those of slower renditions, which viewers await too.
+constexpr Duration kMaxLastChunkDelay = 25ms;
 constexpr Duration kSegmentDuration = std::chrono::seconds(ingest::kSegmentSeconds);
 constexpr std::uint64_t kMicrosecondsPerSecond = 1'000'000;
 // A longer backlog would keep a resumed rendition from viewers for longer than a new name costs.
@@ -80,7 +82,8 @@ const pb::RenditionConfig& Primary::get_config() const {
 }
 
 log::BatchSchedule Primary::get_schedule() const {
-  return {get_channel(), input_.get_fps(), context_.get_settings().chunk_duration};
+  return {get_channel(), input_.get_fps(), context_.get_settings().chunk_duration,
+          is_ladder_idle_ && log_id_.number == kSourceLog};
 }
 
 std::string Primary::format_name() const {
@@ -96,6 +99,7 @@ void Primary::read_from(LogIndex next_index) {
 
 void Primary::observe_frame_commit(LogIndex commit_index) {
   if (commit_index <= input_.get_commit_index()) return;
+  writer_.observe_frame_commit();
   const Duration offset = std::chrono::microseconds(submitted_.segment_duration_us());
   input_.observe_commit(commit_index, get_schedule().get_end(offset) - offset);
 }
@@ -131,6 +135,7 @@ void Primary::handle_heartbeat_reply(const NodeId& source, MonotonicTime send_ti
   writer_.handle_heartbeat_reply(source, send_time, lease);
   retention_floor_ = std::max<Sequence>(retention_floor_, lease.retention_floor());
   demand_.handle_report(source, lease.demand());
+  is_ladder_idle_ = lease.is_ladder_idle();
   off_air_replies_[source] = lease.off_air();
   move_policy_.handle_heartbeat_reply(source, lease);
   if (!reader_ && lease.frame_commit_index() > input_.get_commit_index()) frame_source_ = source;
@@ -447,6 +452,12 @@ void Primary::complete_job(codec::EncoderOutput output) {
   }
   if (job.cues) *chunk_.mutable_cues() = *std::move(job.cues);
   if (output.segment_media) *chunk_.mutable_segment_media() = *output.segment_media;
+  if (chunk_.ends_segment() && !chunk_.has_part_end() && job.has_frame) {
+    return append_chunk(
+        context_.get_time() +
+        std::min(kMaxLastChunkDelay,
+                 from_seconds(get_schedule().get_encoder_load() / input_.get_fps())));
+  }
   if (chunk_.ends_segment() || chunk_.has_part_end() ||
       chunk_.payload().size() + chunk_.trailing_payload().size() >= kMaxChunkBytes) {
     return append_chunk();
@@ -478,7 +489,16 @@ void Primary::append_chunk(MonotonicTime deadline) {
   *record.mutable_state()->mutable_checkpoint() = encoded_;
   *record.mutable_chunk() = std::exchange(chunk_, {});
   chunk_timer_.cancel();
-  writer_.append(std::move(record), deadline);
+  // A chunk that may wait for others ends a batch, and the next frames follow on schedule.
+  if (deadline == kDistantPast || record.chunk().ends_segment()) {
+    return writer_.append(std::move(record), deadline);
+  }
+  const log::BatchSchedule schedule = get_schedule();
+  const Duration offset = std::chrono::microseconds(encoded_.segment_duration_us());
+  writer_.append_lazily(std::move(record), deadline,
+                        is_following() ? context_.get_settings().chunk_duration
+                                       : std::min(schedule.get_end(offset) - offset,
+                                                  schedule.get_max_piece_duration()));
 }
 
 void Primary::send_checkpoint() {

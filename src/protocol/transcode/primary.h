@@ -34,7 +34,7 @@ class Primary {
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                               const pb::Heartbeat::Lease& lease);
   void handle_sync_notice(const NodeId& source, const pb::Message& message);
-  // A chunk that ends no segment or part then waits for send_chunks, so that it can leave
+  // A chunk that ends no part then waits for send_chunks, so that it can leave
   // with those of the channel's other renditions. It waits no longer than the schedule gives them.
   void handle_encoder_result(EncoderFinished result);
   // Sends the chunks that wait.
@@ -191,6 +191,7 @@ class Primary {
   EncoderQueue encoder_{context_};
   std::uint32_t batch_frame_count_ = 0;  // Of the jobs since the last one that ends a chunk.
   bool shares_decoder_ = false;
+  bool is_ladder_idle_ = false;  // As the last heartbeat reply said.
   bool stops_at_keyframe_ = false;
   Sequence retention_floor_ = 0;
   Pause pause_{context_.get_time()};

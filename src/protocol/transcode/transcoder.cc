@@ -18,7 +18,9 @@ constexpr Duration kSteadyReviewInterval = 250ms;
 constexpr Duration kSteadyReviewSlack = 500ms;
 constexpr Duration kUrgentReviewInterval = 20ms;
 constexpr Duration kOfferLifetime = 3s;
-constexpr Duration kConnectionInterval = 10s;
+// Between a standby's messages to the replicas, which rank it last while its host is slow.
+constexpr Duration kConnectionInterval = 20s;
+constexpr Duration kSlowHostInterval = 10s;
 constexpr Duration kReacquireTimeout = 200ms;
 // Exceeds a segment. A primary whose input stalls within one then moves at a chunk boundary.
 constexpr Duration kKeyframeTimeout = 2500ms;
@@ -86,12 +88,7 @@ void Transcoder::handle_message(const NodeId& source, pb::Message message,
   } else if (body.has_standby_checkpoint()) {
     store_checkpoint(body.standby_checkpoint(), {});
     send_status(source, offer, false);
-    if (connection_throttle_.try_acquire(context_.get_time(), kConnectionInterval)) {
-      // Keeps the connections open that a takeover needs, and the configuration current.
-      pb::LogMessage request;
-      request.mutable_status_request()->set_host_delay_ms(context_.get_host_delay() / 1ms);
-      log::send_to_replicas(context_, log_id_, request);
-    }
+    contact_replicas();
   } else if (body.has_core_request()) {
     const double cores = body.core_request().cores();
     const double available_cores =
@@ -102,6 +99,22 @@ void Transcoder::handle_message(const NodeId& source, pb::Message message,
     send_status(source, offer, accepts);
   } else if (body.has_read_reply() && prefetch_reader_) {
     prefetch_reader_->handle_reply(std::move(*message.mutable_log()->mutable_read_reply()));
+  }
+}
+
+// Keeps the connections open that a takeover needs, and the configuration current.
+void Transcoder::contact_replicas() {
+  const Duration host_delay = context_.get_host_delay();
+  const bool is_slow = is_slower_host(std::max(host_delay, reported_host_delay_), {});
+  if (!connection_throttle_.try_acquire(context_.get_time(),
+                                        is_slow ? kSlowHostInterval : kConnectionInterval)) {
+    return;
+  }
+  reported_host_delay_ = host_delay;
+  pb::Message message = context_.create_message(log_id_);
+  message.mutable_log()->mutable_status_request()->set_host_delay_ms(host_delay / 1ms);
+  for (const NodeId& replica : get_members(get_channel_config().membership())) {
+    context_.send(replica, message, Lane::kStream, Urgency::kAhead);
   }
 }
 

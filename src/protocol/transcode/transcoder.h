@@ -68,6 +68,7 @@ class Transcoder {
     NodeId successor;  // Empty: the standbys in rank order.
   };
 
+  void contact_replicas();
   void handle_standby_status(const NodeId& standby, const pb::StandbyStatus& status);
   [[nodiscard]] std::vector<NodeId> rank_standbys() const;
   // Returns the first standby that recently offered at least `cores`. With an `audience`, that
@@ -110,6 +111,7 @@ class Transcoder {
   pb::Checkpoint checkpoint_;  // The standby's copy. A takeover resumes from the log's tail.
   std::map<NodeId, StandbyOffer> offers_;
   Throttle connection_throttle_;
+  Duration reported_host_delay_{};  // To the replicas.
   std::optional<MonotonicTime> move_start_time_;
   MonotonicTime vacancy_start_time_ = kDistantPast;
   MonotonicTime vacancy_notice_time_ = kDistantPast;
