@@ -4,11 +4,14 @@
 #include "codec/media_config.h"
 #include "core/big_endian.h"
 #include "fuzz/targets.h"
+#include "ingest/cue_step.h"
 #include "ingest/media_segmenter.h"
 #include "rtmp/translator.h"
+#include "source/id3.h"
 #include "source/publish_address.h"
 #include "support/media_frames.h"
 #include "support/media_samples.h"
+#include "support/splice_sections.h"
 
 namespace vmesh::test {
 namespace {
@@ -99,6 +102,43 @@ Seeds create_media_frame_seeds() {
   return {input};
 }
 
+// Each record is a size and an ID3 tag, or an SCTE-35 section between its length and its CRC. Each
+// arrives with a keyframe.
+void run_signals(std::string_view input) {
+  pb::FrameState state;
+  const pb::CueIds ids;
+  std::int64_t time = 0;
+  for (ByteReader reader(input, "the input"); !reader.get_rest().empty(); time += 45'000) {
+    const std::string bytes(reader.read_bytes(reader.read_integer(1)));
+    pb::MediaFrame frame = create_video_frame(time, 45'000, /*keyframe=*/true);
+    pb::InputSignal& signal = *frame.add_signals();
+    bytes.starts_with("ID3") ? signal.set_id3_tag(bytes)
+                             : signal.set_scte35_section(seal_section(bytes));
+    signal.set_timestamp(time);
+    ingest::CueStep step(state, ids, {}, /*is_enabled=*/true);
+    const ingest::FrameStates states =
+        ingest::add_media_frame(state, frame.SerializeAsString(), 0,
+                                std::bind_front(&ingest::CueStep::begin_media_frame, &step));
+    const bool begins_segment = states.before || state.segment_frame_count() == 0;
+    state = states.after;
+    pb::Frame record;
+    step.finish_frame(begins_segment, state, record);
+    if (step.get_accepted_count() == 0) throw Error("bad_message", "the signal was skipped");
+  }
+}
+
+Seeds create_signal_seeds() {
+  std::string input;
+  for (const std::string& section : {create_insert({.time = 90'000, .duration = 90'000}),
+                                     create_time_signal({}, create_segmentation(2, 0x34, 900'000)),
+                                     create_time_signal(200'000, create_segmentation(2, 0x35)),
+                                     create_cancellation(1), create_insert({.is_out = false})}) {
+    append_record(input, section.substr(3, section.size() - 7));
+  }
+  append_record(input, source::create_text_tag("id", "text"));
+  return {input};
+}
+
 void run_address(std::string_view input) {
   if (input.starts_with("live")) {
     std::ignore = source::parse_rtmp_path(input);
@@ -120,6 +160,7 @@ std::vector<FuzzTarget> get_media_fuzz_targets() {
   return {{"rtmp", run_rtmp, create_rtmp_seeds},
           {"normalizer", run_normalizer, create_normalizer_seeds},
           {"media_frames", run_media_frames, create_media_frame_seeds},
+          {"signals", run_signals, create_signal_seeds},
           {"address", run_address, create_address_seeds}};
 }
 

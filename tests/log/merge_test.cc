@@ -4,6 +4,7 @@
 #include "control/repair.h"
 #include "control/tail_merge.h"
 #include "core/merge_archive.h"
+#include "core/protocol_level.h"
 #include "support/scripted_cluster.h"
 
 namespace vmesh::test {
@@ -150,6 +151,29 @@ TEST_F(PartMergeTest, NeverContinuesOrEndsPlaylistThatListedPartOfTheSegmentInPr
   EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source.2", 1, 0).body, "20,21,22,");
   EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source.2", 1, 1).body, "23,24,");
   EXPECT_EQ(*fetch(ViewerRequest::Kind::kSegment, "source", 0, 1).body, "3,4,5,");
+}
+
+TEST_F(PartMergeTest, RenamedPartsKeepTheTagsOfTheirBreak) {
+  pb::Message message;
+  message.mutable_control()->mutable_push()->set_protocol_level(kCueProtocolLevel);
+  deliver_input("y", PeerMessage{"controller", message});
+  deliver_input("y", ResourceSample{.unix_time_ms = 1'800'000'000'000});
+  send_frames(5);
+  message.set_channel_id(kChannelId);
+  message.set_config_version(config.version());
+  message.mutable_log()->mutable_cue_request()->set_id("halftime");
+  message.mutable_log()->mutable_cue_request()->set_duration_ms(9000);
+  deliver_input("y", PeerMessage{"controller", message});
+  send_frames(20);
+  fail_replicas();
+  // The session's end never reaches the primary, so the segment stays open.
+  drop_filter = [](const NodeId&, const SendMessage& send) {
+    return send.message.log().has_read_reply();
+  };
+  merge_tails();
+  const std::string playlist = fetch_playlist("source.2");
+  EXPECT_THAT(playlist, HasSubstr("#EXT-X-CUE-OUT:9.000\n#EXT-X-PART:"));
+  EXPECT_THAT(playlist, testing::Not(HasSubstr("#EXTINF")));
 }
 
 TEST_F(PartMergeTest, ListedPartOfTheSegmentInProgressKeepsItsUrl) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/channel.h"
+#include "core/protocol_level.h"
 
 namespace vmesh::sim {
 namespace {
@@ -18,6 +19,7 @@ pb::NodeInfo create_info(std::size_t cabinet_index, std::string_view name, std::
   info.set_host(fmt::format("127.77.{}.{}", cabinet_index + 1, number));
   info.set_peer_port(7100);
   info.set_admin_port(9090);
+  info.set_max_protocol_level(kMaxProtocolLevel);
   return info;
 }
 

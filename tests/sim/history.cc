@@ -183,6 +183,7 @@ void History::record_response(const ViewerRequest& request, MonotonicTime reques
     check_segment_error(request, request_time, response.status);
   } else if (request.kind == ViewerRequest::Kind::kPlaylist && response.status == 200) {
     record_playlist(request, request_time, listed_sequence, *response.body);
+    if (observer_) observer_(request, *response.body);
   } else if (request.kind == ViewerRequest::Kind::kJoin || listed_sequence > 0) {
     const bool is_valid_reload = request.sequence.value_or(0) <= listed_sequence;
     require(response.status != 404 && (response.status != 400 || !is_valid_reload), "P8",

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -80,6 +81,8 @@ class DurabilityOracle {
 // against all earlier records, and throws Error with the promise's name as its code.
 class History {
  public:
+  using PlaylistObserver = std::function<void(const ViewerRequest&, const std::string&)>;
+
   History(Environment& environment, const Scenario& scenario, const DurabilityOracle& oracle)
       : environment_(environment), scenario_(scenario), oracle_(oracle) {}
 
@@ -124,6 +127,8 @@ class History {
   void record_response(const ViewerRequest& request, MonotonicTime request_time,
                        Sequence listed_sequence, const ViewerResponse& response);
   void record_segment(const RenditionKey& key, Sequence sequence, const std::string& body);
+  // `observer` sees the text of each media playlist that passes the checks.
+  void set_playlist_observer(PlaylistObserver observer) { observer_ = std::move(observer); }
 
  private:
   void record_playlist(const ViewerRequest& request, MonotonicTime request_time,
@@ -141,6 +146,7 @@ class History {
   Environment& environment_;
   const Scenario& scenario_;
   const DurabilityOracle& oracle_;
+  PlaylistObserver observer_;
   std::map<std::uint64_t, SessionHistory> sessions_;
   std::map<RenditionKey, RenditionHistory> renditions_;
   std::map<std::string, MonotonicTime> suspension_times_;

@@ -64,6 +64,7 @@ struct Scenario {
   std::uint32_t fps = 0;
   bool loses_survivor = false;
   bool low_latency = false;
+  bool has_cues = false;
   bool has_signed_channels = false;
   bool signs_channels_later = false;  // They are public at first.
   double node_cores = 4;

@@ -5,6 +5,7 @@
 #include "core/channel.h"
 #include "sim/channel_lifecycle.h"
 #include "sim/cpu_quota.h"
+#include "sim/cue_audit.h"
 #include "sim/encoder_overload.h"
 #include "sim/event_audit.h"
 #include "sim/fault_injector.h"
@@ -102,6 +103,7 @@ class Simulation {
     }
     signed_playback_.check_refusals();
     workload_.finish_sessions();
+    cues_.check_confirmed_cues();
     workload_.fetch_retained_segments();
     workload_.fetch_interrupted_parts();
     workload_.check_merged_playlists();
@@ -145,6 +147,7 @@ class Simulation {
     events_.start_consumers();
     workload_.create_channels();
     signed_playback_.start_changes();
+    cues_.start_requests();
     // Their faults also hit the first acquisition.
     if (scenario_.profile == Profile::kChaos || scenario_.profile == Profile::kChannelLifecycle ||
         scenario_.profile == Profile::kEncoderOverload)
@@ -456,6 +459,7 @@ class Simulation {
   Maintenance maintenance_{cluster_, workload_};
   SharedBottleneck bottleneck_{cluster_, workload_, faults_};
   SignedPlayback signed_playback_{cluster_, history_, workload_, Random(random_).draw_bits()};
+  CueAudit cues_{cluster_, history_, ~Random(random_).draw_bits()};
   PriorityAudit priority_audit_{cluster_};
   EventAudit events_{cluster_, history_, ~Random(random_).draw_bits()};
 };
@@ -482,6 +486,9 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   scenario.has_signed_channels = seed % 3 == 0 && scenario.profile != Profile::kSmallDisks &&
                                  !options.runs_maintenance && !options.runs_cpu_quota &&
                                  scenario.profile != Profile::kSharedBottleneck;
+  // The others measure the traffic, or the space, of a fixed load.
+  scenario.has_cues = seed % 5 < 3 && scenario.profile != Profile::kSmallDisks &&
+                      !options.runs_cpu_quota && scenario.profile != Profile::kSharedBottleneck;
   scenario.signs_channels_later = seed % 2 == 0;
   scenario.loses_survivor = options.loses_survivor;
   environment.trace(TraceLevel::kEvents, "SCENARIO", "{}", format_scenario(scenario));

@@ -11,6 +11,7 @@
 #include "core/channel.h"
 #include "core/ingest_protocol.h"
 #include "core/overloaded.h"
+#include "core/protocol_level.h"
 #include "runtime/encoder_results.h"
 #include "runtime/payload_field.h"
 #include "support/joined_cores.h"
@@ -101,6 +102,7 @@ class ScriptedCluster {
       Settings& settings = nodes[node_id].settings;
       settings.self.set_id(node_id);
       settings.self.set_cores(4);
+      settings.self.set_max_protocol_level(kMaxProtocolLevel);
       settings.frame_batch_duration = {};
       settings.controllers.emplace_back().set_id("controller");
     }

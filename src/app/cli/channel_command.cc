@@ -354,6 +354,7 @@ void add_channel_command(CLI::App& app) {
   }
   add_action("recover", "Continue a channel that has no quorum, on the disks that remain",
              run_recover);
+  add_cue_commands(parent);
   add_viewer_revocation_command(parent);
 }
 

@@ -15,6 +15,7 @@ void add_controller_command(CLI::App& app);
 void add_cluster_command(CLI::App& app);
 void add_backup_commands(CLI::App& cluster_command);  // Adds backup, restore and accept-store.
 void add_channel_command(CLI::App& app);
+void add_cue_commands(CLI::App& channel_command);  // Adds cue and metadata.
 void add_viewer_revocation_command(CLI::App& channel_command);
 void add_playback_key_command(CLI::App& app);
 void add_events_command(CLI::App& app);

@@ -332,6 +332,11 @@ Json AdminClient::delete_webhook(const std::string& id) const {
   return send_mutation({.method = "DELETE", .target = "/v1/webhooks/" + id});
 }
 
+Json AdminClient::submit_cue(const std::string& channel, const std::string& resource,
+                             const std::string& body) const {
+  return send_idempotent_mutation({"POST", "/v1/channels/" + channel + "/" + resource, body});
+}
+
 Json AdminClient::revoke_viewers(const std::string& channel,
                                  const std::vector<std::string>& viewer_ids) const {
   std::ignore = find_ready_controller();

@@ -65,6 +65,9 @@ class AdminClient {
   [[nodiscard]] Json create_webhook(const std::string& url) const;
   [[nodiscard]] Json list_webhooks() const;
   [[nodiscard]] Json delete_webhook(const std::string& id) const;
+  // `resource` is "cues" or "metadata".
+  [[nodiscard]] Json submit_cue(const std::string& channel, const std::string& resource,
+                                const std::string& body) const;
   [[nodiscard]] Json revoke_viewers(const std::string& channel,
                                     const std::vector<std::string>& viewer_ids) const;
   // Returns {"nodes", "channels", "policy", "revoked_ids", "authorities"}.

@@ -105,6 +105,8 @@ void ControllerServer::add_routes() {
   add_control_route("DELETE", "/v1/channels/*", Kind::kDeleteChannel, Access::kBackend);
   add_control_route("POST", "/v1/channels/*/recover", Kind::kRecoverChannel);
   add_control_route("POST", "/v1/channels/*/end", Kind::kEndBroadcast, Access::kBackend);
+  add_control_route("POST", "/v1/channels/*/cues", Kind::kAddCue, Access::kBackend);
+  add_control_route("POST", "/v1/channels/*/metadata", Kind::kAddMetadata, Access::kBackend);
   add_control_route("POST", "/v1/channels/*/rotate-key", Kind::kRotateKey, Access::kBackend);
   add_control_route("POST", "/v1/channels/*/revocations", Kind::kRevokeViewers, Access::kBackend);
   add_control_route("POST", "/v1/playback-keys", Kind::kCreatePlaybackKey, Access::kBackend);

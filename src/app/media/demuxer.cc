@@ -13,6 +13,7 @@ extern "C" {
 #include <cstdio>
 #include <cstring>
 #include <filesystem>
+#include <limits>
 #include <memory>
 #include <span>
 #include <thread>
@@ -41,6 +42,7 @@ using source::Ticks;
 
 // Packets to skip while a program of the association table has no map table.
 constexpr std::uint64_t kMaxTableWaitCount = 200;
+constexpr unsigned kScte35StreamType = 0x86;
 // An AAC encoder's padding makes the audio this much longer than the video of the same duration.
 constexpr Ticks kMaxAudioPadding = 100 * source::kTicksPerMillisecond;
 
@@ -162,7 +164,9 @@ class Demuxer {
   void read_stream(int descriptor, const char* format) {
     for (std::optional<std::string> prefix = ""; prefix; awaits_keyframe_ = true) {
       StreamInput input(descriptor, options_.is_srt, *prefix);
-      read_container(open_container(input.get_context(), format), &input);
+      const Container context = open_container(input.get_context(), format);
+      read_container(context, &input);
+      add_signals(*context, input, std::numeric_limits<std::int64_t>::max());
       check_status(input.get_status(), "read", options_.path);
       has_unreported_loss_ |= input.has_reached_loss();
       prefix = input.take_remainder();
@@ -213,6 +217,9 @@ class Demuxer {
       if (av_packet_get_side_data(packet.get(), AV_PKT_DATA_ENCRYPTION_INFO, nullptr) != nullptr) {
         throw Error("bad_input", "stream {} of the input is encrypted", stream.index);
       }
+      // libavformat returns audio ahead of the pictures that precede it.
+      if (input != nullptr && (is_video || stream_indexes_[0] < 0))
+        add_signals(*context, *input, packet->pos);
       if (is_video && input != nullptr && input->take_splice(packet->pos) &&
           (packet->flags & AV_PKT_FLAG_KEY) != 0) {
         normalizer_.mark_splice();
@@ -235,6 +242,23 @@ class Demuxer {
     if (timestamp_generator_) {
       for (const Packet& packet : timestamp_generator_->flush_packets())
         add_packet(*context, *packet);
+    }
+  }
+
+  // Takes the sections up to byte `position`, and keeps those of the program's signal streams.
+  void add_signals(const AVFormatContext& context, StreamInput& input, std::int64_t position) {
+    while (auto section = input.get_sections().pop_section(position)) {
+      const std::span streams(context.streams, context.nb_streams);
+      const auto stream = std::ranges::find(streams, static_cast<int>(section->pid), &AVStream::id);
+      if (stream == streams.end() || !is_in_selected_program(context, **stream)) continue;
+      const AVCodecParameters& codec = *(*stream)->codecpar;
+      if (codec.codec_id == AV_CODEC_ID_TIMED_ID3) {
+        const source::PesPayload tag = source::parse_metadata_packet(section->bytes);
+        normalizer_.get_signals().add_tag(std::string(tag.bytes),
+                                          add_loop_offset(tag.pts.value_or(AV_NOPTS_VALUE)));
+      } else if (codec.codec_id == AV_CODEC_ID_SCTE_35 || codec.codec_tag == kScte35StreamType) {
+        normalizer_.get_signals().add_section(std::move(section->bytes), loop_offset_);
+      }
     }
   }
 
@@ -326,11 +350,7 @@ class Demuxer {
     while (std::optional<pb::MediaFrame> frame = normalizer_.pop_frame()) {
       frame->set_reports_loss(std::exchange(has_unreported_loss_, false));
       const double seconds =
-          frame->has_video() || frame->has_hold_time()
-              ? static_cast<double>(frame->has_video() ? frame->video().dts()
-                                                       : frame->hold_time()) /
-                    source::kTicksPerSecond
-              : static_cast<double>(frame->audio(0).pts()) / frame->config().audio().sample_rate();
+          static_cast<double>(source::get_frame_time(*frame)) / source::kTicksPerSecond;
       if (!start_time_) start_time_ = MonotonicClock::now();
       if (is_paced_) std::this_thread::sleep_until(*start_time_ + from_seconds(seconds));
       if (frame->ByteSizeLong() > ingest::kMaxFramePayloadSize) {

@@ -126,10 +126,12 @@ void StreamInput::scan_packets() {
     has_reached_table_ = tracker_.replaces_stream(packet);
     if (is_video_paused || has_reached_table_) break;
     tracker_.add_packet(packet);
+    const auto position =
+        static_cast<std::int64_t>(total_size_ + ready_.size() + received_.size() - rest.size());
+    sections_.add_packet(packet, position);
     if (!tracker_.starts_splice()) continue;
     if (splice_positions_.size() == kMaxSpliceCount) splice_positions_.pop_front();
-    splice_positions_.push_back(
-        static_cast<std::int64_t>(total_size_ + ready_.size() + received_.size() - rest.size()));
+    splice_positions_.push_back(position);
   }
   const std::size_t size = received_.size() - (is_transport_stream_ ? rest.size() : 0);
   ready_.append(received_, 0, size);

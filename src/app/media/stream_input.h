@@ -11,6 +11,7 @@ extern "C" {
 #include <string>
 
 #include "media/pes_tracker.h"
+#include "source/section_reader.h"
 
 namespace vmesh::media {
 
@@ -47,6 +48,7 @@ class StreamInput {
   [[nodiscard]] bool wait_for_data() const;
   // Returns true, once, if a splice precedes the picture at byte `position`.
   [[nodiscard]] bool take_splice(std::int64_t position);
+  [[nodiscard]] source::SectionReader& get_sections() { return sections_; }
 
  private:
   int read_data(std::span<std::uint8_t> output);
@@ -65,6 +67,7 @@ class StreamInput {
   std::string ready_;
   std::size_t total_size_ = 0;  // That libavformat has read.
   PesTracker tracker_;
+  source::SectionReader sections_;
   std::deque<std::int64_t> splice_positions_;
   bool is_transport_stream_ = true;  // Until a packet lacks its sync byte.
   int status_ = 0;

@@ -74,6 +74,17 @@ bool is_selected(const AVFormatContext& context, const AVStream& stream) {
                                    avcodec_get_name(codec.codec_id));
 }
 
+bool is_in_selected_program(const AVFormatContext& context, const AVStream& stream) {
+  const Streams selected = select_program(context);
+  return context.nb_programs == 0 ||
+         std::ranges::any_of(
+             std::span(context.programs, context.nb_programs), [&](const AVProgram* program) {
+               const std::span indexes(program->stream_index, program->nb_stream_indexes);
+               return std::ranges::count(indexes, stream.index) > 0 &&
+                      list_media_streams(context, *program) == selected;
+             });
+}
+
 bool awaits_program_table(const AVFormatContext& context) {
   for (const AVProgram* program : std::span(context.programs, context.nb_programs)) {
     if (program->pmt_pid != 0 && program->pmt_version < 0) return true;

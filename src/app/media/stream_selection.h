@@ -15,6 +15,9 @@ void identify_latm_streams(AVFormatContext& context);
 // Throws Error("unsupported_codec") if that program has streams of its kind, but none is supported.
 [[nodiscard]] bool is_selected(const AVFormatContext& context, const AVStream& stream);
 
+// True if `stream` belongs to the program of those streams, or to none.
+[[nodiscard]] bool is_in_selected_program(const AVFormatContext& context, const AVStream& stream);
+
 // True while an MPEG-TS program that could be selected has no program map table.
 [[nodiscard]] bool awaits_program_table(const AVFormatContext& context);
 

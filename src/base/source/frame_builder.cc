@@ -29,6 +29,12 @@ Ticks get_duration(const AacFormat& format) {
 
 }  // namespace
 
+Ticks get_frame_time(const pb::MediaFrame& frame) {
+  if (frame.has_video()) return frame.video().dts();
+  if (frame.has_hold_time()) return frame.hold_time();
+  return frame.audio(0).pts() * kTicksPerSecond / frame.config().audio().sample_rate();
+}
+
 void FrameBuilder::add_video(Video video) {
   last_video_time_ = video.time;
   if (!accept_picture(video)) return;

@@ -11,6 +11,9 @@
 
 namespace vmesh::source {
 
+// Returns the session's time of a frame that FrameBuilder has made.
+[[nodiscard]] Ticks get_frame_time(const pb::MediaFrame& frame);
+
 // Interleaves timed packets into MediaFrames, and decides which tracks the session has. A track is
 // present from its first packet, whatever the container declares. Output starts once both tracks
 // have packets, or one has had them for a second. While the video pauses, hold frames carry the
@@ -39,6 +42,8 @@ class FrameBuilder {
   void finish();
 
   [[nodiscard]] std::optional<pb::MediaFrame> pop_frame();
+  // The packets' times minus the frames'.
+  [[nodiscard]] Ticks get_origin() const { return origin_; }
 
  private:
   enum class Mode : std::uint8_t { kStarting, kVideo, kAudioOnly };

@@ -114,6 +114,7 @@ void Normalizer::hold_packet(HeldPacket packet, const Timeline::Packet& timestam
   held_byte_count_ += packet.byte_count;
   held_packets_.push_back(std::move(packet));
   timeline_.add_packet(timestamps);
+  signals_.observe_packet(timestamps);
   release_packets(false);
 }
 
@@ -128,6 +129,7 @@ std::vector<Normalizer::Media> Normalizer::take_timed_packets(bool is_finished) 
     }
     const std::optional<Timeline::Timing> timing = timeline_.pop_timing(may_wait);
     if (!timing) break;
+    signals_.observe_timing(*timing);
     HeldPacket packet = std::move(held_packets_.front());
     held_packets_.pop_front();
     held_byte_count_ -= packet.byte_count;
@@ -181,6 +183,12 @@ void Normalizer::finish() {
     // gop_too_long: the remaining pictures have no keyframe, and the session ends anyway.
   }
   builder_.finish();
+}
+
+std::optional<pb::MediaFrame> Normalizer::pop_frame() {
+  std::optional<pb::MediaFrame> frame = builder_.pop_frame();
+  if (frame) signals_.fill_frame(*frame, builder_.get_origin());
+  return frame;
 }
 
 std::optional<std::uint64_t> Normalizer::find_held_position() const {

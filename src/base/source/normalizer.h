@@ -8,6 +8,7 @@
 
 #include "core/error.h"
 #include "source/frame_builder.h"
+#include "source/signal_queue.h"
 
 namespace vmesh::source {
 
@@ -36,6 +37,9 @@ class Normalizer {
   void set_audio_configuration(std::string_view bytes) { aac_.set_configuration(bytes); }
   void add_audio(std::string_view bytes, std::optional<Ticks> pts);
 
+  // Takes the SCTE-35 sections and ID3 tags that precede the next packet.
+  [[nodiscard]] SignalQueue& get_signals() { return signals_; }
+
   // Call at the end of the input.
   void finish();
 
@@ -44,7 +48,7 @@ class Normalizer {
   // Returns the label of the oldest packet that waits for later ones.
   [[nodiscard]] std::optional<std::uint64_t> find_held_position() const;
 
-  [[nodiscard]] std::optional<pb::MediaFrame> pop_frame() { return builder_.pop_frame(); }
+  [[nodiscard]] std::optional<pb::MediaFrame> pop_frame();
 
  private:
   using Media = std::variant<FrameBuilder::Video, FrameBuilder::Audio>;
@@ -82,6 +86,7 @@ class Normalizer {
   bool splits_pictures_ = false;      // The sender has spread a picture over several packets.
   Timeline timeline_;
   FrameBuilder builder_;
+  SignalQueue signals_;
 };
 
 // `track` is "video" or "audio".

@@ -261,6 +261,7 @@ void ClusterState::write_tombstone(const pb::ChannelConfig& config, RepairStep s
 pb::DirectoryEntries ClusterState::create_entries(const pb::ChannelConfig& config) const {
   pb::DirectoryEntries entries;
   *entries.add_channels() = config;
+  entries.set_protocol_level(mirror_.get_protocol_level());
   for (const NodeId& node_id : get_role_nodes(config)) {
     if (const auto* node = mirror_.find_node(node_id)) *entries.add_nodes() = node->record.info();
   }

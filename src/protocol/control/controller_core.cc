@@ -5,6 +5,7 @@
 
 #include "control/admin_service.h"
 #include "control/cluster_state.h"
+#include "control/cue_service.h"
 #include "control/node_service.h"
 #include "control/placement.h"
 #include "control/repair_service.h"
@@ -39,6 +40,7 @@ class ControllerCore::Services {
   std::unique_ptr<Services> create_successor() {
     auto successor = std::make_unique<Services>(context_);
     admin_.abort_operations(successor->admin_);
+    cues_.transfer_requests(successor->cues_);
     successor->state_.get_monitor().inherit_history(state_.get_monitor());
     successor->verifier_.inherit_history(verifier_);
     return successor;
@@ -49,6 +51,8 @@ class ControllerCore::Services {
     std::visit(Overloaded{
                    [&](Tick&) { handle_tick(); },
                    [&](PeerMessage& peer) {
+                     if (peer.message.has_log())
+                       cues_.handle_message(peer.source, peer.message.log());
                      if (peer.message.log().has_status_reply())
                        return admin_.handle_status_reply(peer.source,
                                                          peer.message.log().status_reply());
@@ -68,6 +72,9 @@ class ControllerCore::Services {
                    },
                    [&](ControlRequest& request) {
                      context_.set_unix_time_ms(request.unix_time_ms);
+                     if (request.kind == ControlRequest::Kind::kAddCue ||
+                         request.kind == ControlRequest::Kind::kAddMetadata)
+                       return cues_.handle_request(std::move(request));
                      admin_.handle_request(std::move(request));
                    },
                    [&](events::WebhookResult& result) { webhooks_.handle_result(result); },
@@ -84,6 +91,7 @@ class ControllerCore::Services {
     state_.get_monitor().handle_tick();
     nodes_.handle_tick();
     handle_store_change();
+    cues_.handle_tick();
     repair_.handle_tick();
     state_.maintain_playback_records();
     webhooks_.handle_tick();
@@ -156,6 +164,7 @@ class ControllerCore::Services {
   StoreVerifier verifier_;
   NodeService nodes_;
   AdminService admin_;
+  CueService cues_{context_, state_};
   RepairService repair_;
   events::EventCollector events_{context_, state_};
   events::WebhookDispatcher webhooks_{context_, state_};

@@ -49,6 +49,8 @@ struct ControlRequest {
     kRecoverChannel,
     kRotateKey,
     kEndBroadcast,
+    kAddCue,
+    kAddMetadata,
     kGetCluster,
     kListPrimaries,
     kSetLifecycle,

@@ -234,14 +234,19 @@ void BufferedSession::append_frames(const log::Writer& writer) {
 std::string BufferedSession::create_payload(std::uint64_t index) const {
   const FrameBuffer::Frame& buffered = buffer_.get_frame(index);
   const LogSession& session = log_session_.value();
-  if (!session.entry.splicer) return buffered.payload;
+  const bool is_first = index == session.entry.frame_index;
+  if (!session.entry.splicer && (!is_first || session.leading_signals.empty()))
+    return buffered.payload;
   pb::MediaFrame frame = parse_media_frame(buffered.payload);
-  if (index == session.entry.frame_index) {
+  if (is_first) {
+    auto signals = session.leading_signals;
+    signals.MergeFrom(frame.signals());
+    frame.mutable_signals()->Swap(&signals);
     auto audio = session.leading_audio;
     audio.MergeFrom(frame.audio());
     frame.mutable_audio()->Swap(&audio);
   }
-  session.entry.splicer->rewrite_frame(frame, buffered.position);
+  if (session.entry.splicer) session.entry.splicer->rewrite_frame(frame, buffered.position);
   return frame.SerializeAsString();
 }
 
@@ -459,6 +464,7 @@ void BufferedSession::take_over(pb::Record& first_record, Entry entry) {
   } else {
     log::begin_session(first_record, session.id, 1);
   }
+  session.leading_signals = buffer_.list_earlier_signals(session.entry.frame_index);
   session.first_frame_index = state.next_frame_index();
   session.follows_skipped_frames = session.entry.frame_index != get_acknowledged_count();
   state.mutable_takeover()->set_main_session_id(main_session_id);

@@ -36,6 +36,7 @@ class BufferedSession : public Session {
     std::uint64_t first_frame_index = 0;  // The log's index of entry.frame_index.
     // The audio of earlier frames that the log lacks, which travels with the first frame.
     google::protobuf::RepeatedPtrField<pb::AudioPacket> leading_audio;
+    google::protobuf::RepeatedPtrField<pb::InputSignal> leading_signals;  // Likewise.
     // An acknowledgement would also cover earlier frames, which may be in no segment.
     bool follows_skipped_frames = false;
 

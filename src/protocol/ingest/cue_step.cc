@@ -8,7 +8,7 @@
 #include "core/digest.h"
 #include "core/error.h"
 #include "source/id3.h"
-#include "source/timeline.h"
+#include "source/signal_queue.h"
 
 namespace vmesh::ingest {
 namespace {
@@ -24,13 +24,6 @@ constexpr std::int64_t kTagTolerance = 3 * kTicksPerMillisecond;
 constexpr std::int64_t kSessionTagTolerance = 4 * kTicksPerSecond;
 constexpr std::int64_t kRecentTagDuration = 6 * kTicksPerSecond;
 constexpr int kMaxRecentTagCount = 128;
-
-// Returns `timestamp` minus `reference`, within half a period of the 33-bit clock.
-std::int64_t subtract_timestamps(std::int64_t timestamp, std::uint64_t reference) {
-  constexpr std::int64_t kPeriod = source::kMpegTsWrapPeriod;
-  const auto distance = static_cast<std::int64_t>((timestamp - reference) % kPeriod);
-  return distance >= kPeriod / 2 ? distance - kPeriod : distance;
-}
 
 }  // namespace
 
@@ -125,7 +118,7 @@ SignalResult CueStep::apply_section(const pb::InputSignal& signal) {
   SignalResult result = SignalResult::kAccepted;
   for (const source::SpliceEvent& event : source::parse_splice_section(signal.scte35_section())) {
     const std::int64_t lead =
-        event.timestamp ? subtract_timestamps(*event.timestamp, signal.timestamp()) : 0;
+        event.timestamp ? source::subtract_timestamps(*event.timestamp, signal.timestamp()) : 0;
     result = std::max(result, schedule_.value().apply_event(event, time_ + signal.offset() + lead,
                                                             signal.scte35_section()));
   }

@@ -16,6 +16,11 @@ constexpr std::int64_t kAudioDriftTolerance =
 // Bounds the search among packets with very short durations.
 constexpr int kMaxAudioCandidateCount = 64;
 
+// Covers the frames that a takeover skips. An SCTE-35 section can precede its splice by more.
+constexpr std::int64_t kMaxRepeatedTagAge = 2 * codec::kTicksPerSecond;
+constexpr int kMaxRepeatedSignalCount = 128;
+constexpr std::size_t kMaxRepeatedSignalSize = 64 << 10;
+
 std::size_t get_size(const FrameBuffer::Frame& frame) {
   return sizeof(frame) + frame.payload.size() + kIndexEntrySize * (1 + frame.audio_packet_count);
 }
@@ -39,7 +44,7 @@ void FrameBuffer::add_frame(std::string payload, MonotonicTime now, std::int64_t
                               compute_audio_digest(packet)});
   }
   frames_.push_back({std::move(payload), position_, static_cast<std::size_t>(frame.audio_size()),
-                     now, unix_time_ms, frame.reports_loss()});
+                     now, unix_time_ms, frame.reports_loss(), !frame.signals().empty()});
   byte_count_ += get_size(frames_.back());
 }
 
@@ -135,6 +140,31 @@ std::optional<std::uint64_t> FrameBuffer::find_next_keyframe(std::uint64_t index
 std::optional<std::uint64_t> FrameBuffer::find_previous_keyframe(std::uint64_t index) const {
   const auto entry = keyframe_indexes_.lower_bound(index);
   return entry == keyframe_indexes_.begin() ? std::nullopt : std::optional(*std::prev(entry));
+}
+
+google::protobuf::RepeatedPtrField<pb::InputSignal> FrameBuffer::list_earlier_signals(
+    std::uint64_t index) const {
+  google::protobuf::RepeatedPtrField<pb::InputSignal> signals;
+  const std::int64_t time = get_frame(index).position.frame_time();
+  std::size_t size = 0;
+  for (; index > begin_index_ && size < kMaxRepeatedSignalSize; --index) {
+    const Frame& earlier = get_frame(index - 1);
+    if (!earlier.has_signals) continue;
+    const std::int64_t age = time - earlier.position.frame_time();
+    const pb::MediaFrame frame = parse_media_frame(earlier.payload);
+    for (auto signal = frame.signals().rbegin(); signal != frame.signals().rend(); ++signal) {
+      if (signal->has_id3_tag() && age > kMaxRepeatedTagAge) continue;
+      size += signal->ByteSizeLong();
+      if (size >= kMaxRepeatedSignalSize || signals.size() == kMaxRepeatedSignalCount) break;
+      // An extreme offset wraps, and stays out of range.
+      (*signals.Add() = *signal)
+          .set_offset(
+              static_cast<std::int64_t>(static_cast<std::uint64_t>(signal->offset()) - age));
+    }
+    if (signals.size() == kMaxRepeatedSignalCount) break;
+  }
+  std::reverse(signals.pointer_begin(), signals.pointer_end());
+  return signals;
 }
 
 }  // namespace vmesh::ingest

@@ -27,6 +27,7 @@ class FrameBuffer {
     MonotonicTime arrival_time;
     std::int64_t unix_time_ms = 0;
     bool reports_loss = false;
+    bool has_signals = false;
   };
 
   // Throws Error("bad_message").
@@ -69,6 +70,11 @@ class FrameBuffer {
   // These search from `index`, which the first includes.
   [[nodiscard]] std::optional<std::uint64_t> find_next_keyframe(std::uint64_t index) const;
   [[nodiscard]] std::optional<std::uint64_t> find_previous_keyframe(std::uint64_t index) const;
+
+  // Returns the signals of the frames before `index` that another publisher may not have delivered,
+  // as if the frame at `index` carried them. CueStep ignores those that it has.
+  [[nodiscard]] google::protobuf::RepeatedPtrField<pb::InputSignal> list_earlier_signals(
+      std::uint64_t index) const;
 
  private:
   struct AudioDigest {

@@ -115,7 +115,9 @@ void SegmentAssembler::begin_generation(const pb::Record& record) {
   live_edge_.set_first_sequence(first_sequence);
   live_edge_.clear_window();
   live_edge_.clear_history();
-  live_edge_.clear_ad_breaks();
+  // A merge lists the parts of the open segment under the new name too.
+  if (parts_.empty() || record.state().checkpoint().segment_frame_count() == 0)
+    live_edge_.clear_ad_breaks();
 }
 
 void SegmentAssembler::end_paused_playlists() {
