@@ -28,7 +28,8 @@ void check_alignment(const Recording& recording) {
   for (const auto& [rendition, playlist] : recording.playlists) {
     const auto is_aligned = [](const auto& left, const auto& right) {
       return left.first == right.first && left.second.duration == right.second.duration &&
-             left.second.is_discontinuous == right.second.is_discontinuous;
+             left.second.is_discontinuous == right.second.is_discontinuous &&
+             left.second.cue_tags == right.second.cue_tags;
     };
     require(std::ranges::equal(playlist.entries, recording.playlists.begin()->second.entries,
                                is_aligned),

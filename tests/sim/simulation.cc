@@ -6,6 +6,7 @@
 #include "sim/channel_lifecycle.h"
 #include "sim/clip_viewer.h"
 #include "sim/cpu_quota.h"
+#include "sim/cue_audit.h"
 #include "sim/encoder_overload.h"
 #include "sim/event_audit.h"
 #include "sim/fault_injector.h"
@@ -104,6 +105,7 @@ class Simulation {
     }
     signed_playback_.check_refusals();
     workload_.finish_sessions();
+    cues_.check_confirmed_cues();
     workload_.fetch_retained_segments();
     workload_.fetch_interrupted_parts();
     workload_.check_merged_playlists();
@@ -148,6 +150,7 @@ class Simulation {
     events_.start_consumers();
     workload_.create_channels();
     signed_playback_.start_changes();
+    cues_.start_requests();
     recorders_.start_recorders();
     if (scenario_.has_recorders) clip_viewer_.start_requests();
     // Their faults also hit the first acquisition.
@@ -461,6 +464,7 @@ class Simulation {
   Maintenance maintenance_{cluster_, workload_};
   SharedBottleneck bottleneck_{cluster_, workload_, faults_};
   SignedPlayback signed_playback_{cluster_, history_, workload_, Random(random_).draw_bits()};
+  CueAudit cues_{cluster_, history_, ~Random(random_).draw_bits()};
   Recorders recorders_{cluster_, history_, workload_, Random(random_).draw_bits() + 1};
   ClipViewer clip_viewer_{cluster_, history_, workload_, Random(random_).draw_bits() + 2};
   PriorityAudit priority_audit_{cluster_};
@@ -489,8 +493,11 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   scenario.has_signed_channels = seed % 3 == 0 && scenario.profile != Profile::kSmallDisks &&
                                  !options.runs_maintenance && !options.runs_cpu_quota &&
                                  scenario.profile != Profile::kSharedBottleneck;
-  // The others fill a resource exactly.
-  scenario.has_recorders = seed % 5 < 2 && scenario.profile != Profile::kSmallDisks &&
+  // The others measure the traffic, or the space, of a fixed load.
+  scenario.has_cues = seed % 5 < 3 && scenario.profile != Profile::kSmallDisks &&
+                      !options.runs_cpu_quota && scenario.profile != Profile::kSharedBottleneck;
+  // Likewise. Half of these seeds have cues.
+  scenario.has_recorders = seed % 5 / 2 == 1 && scenario.profile != Profile::kSmallDisks &&
                            !options.runs_cpu_quota && !options.runs_shared_bottleneck;
   scenario.signs_channels_later = seed % 2 == 0;
   scenario.loses_survivor = options.loses_survivor;

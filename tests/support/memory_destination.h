@@ -18,6 +18,7 @@ struct RecordedPlaylist {
   struct Entry {
     std::string uri;
     std::string duration;  // The text of EXTINF.
+    std::string cue_tags;  // Those that begin or end a break.
     bool is_discontinuous = false;
     bool is_gap = false;
   };
@@ -25,16 +26,24 @@ struct RecordedPlaylist {
   bool has_ended = false;
 };
 
-// Throws Error "P33" unless the numbers rise.
+// Throws Error "P33" unless the numbers rise, and no EXT-X-DATERANGE repeats.
 inline RecordedPlaylist parse_recorded_playlist(const std::string& text) {
   RecordedPlaylist playlist;
   RecordedPlaylist::Entry entry;
+  std::set<std::string> date_ranges;
   std::istringstream stream(text);
   for (std::string line; std::getline(stream, line);) {
     playlist.has_ended |= line == "#EXT-X-ENDLIST";
     entry.is_discontinuous |= line == "#EXT-X-DISCONTINUITY";
     entry.is_gap |= line == "#EXT-X-GAP";
     if (line.starts_with("#EXTINF:")) entry.duration = line.substr(line.find(':') + 1);
+    if (line.starts_with("#EXT-X-DATERANGE:") && !date_ranges.insert(line).second) {
+      throw Error("P33", "line={} is repeated in {}", line, text);
+    }
+    if (line.starts_with("#EXT-X-DATERANGE:") ||
+        (line.starts_with("#EXT-X-CUE-") && !line.starts_with("#EXT-X-CUE-OUT-CONT"))) {
+      entry.cue_tags += line;
+    }
     if (line.starts_with('#')) continue;
     entry.uri = line;
     if (!playlist.entries.empty() && playlist.entries.rbegin()->first >= std::stoull(line)) {

@@ -9,6 +9,7 @@
 #include "core/channel.h"
 #include "core/rfc3339.h"
 #include "delivery/access/session.h"
+#include "delivery/admission/admission_token.h"
 
 namespace vmesh::http {
 namespace {
@@ -168,6 +169,7 @@ std::optional<ClipQuery> parse_clip_sequences(std::string_view query) {
 
 Resource parse_playlist_query(Resource resource, std::string_view query) {
   RewindQuery rewind;
+  resource.order = delivery::parse_viewer_order(query);
   rewind.clip = resource.kind == ViewerRequest::Kind::kJoin ? parse_clip_times(query)
                                                             : parse_clip_sequences(query);
   bool has_rewind = rewind.clip.has_value();

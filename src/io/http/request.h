@@ -11,6 +11,7 @@
 
 #include "core/error.h"
 #include "runtime/viewer.h"
+#include "runtime/viewer_order.h"
 
 namespace vmesh::http {
 
@@ -74,6 +75,7 @@ struct Resource {
   std::string_view recorder_token{};  // Of a catalog, a segment or an initialization segment.
   // Only the connection uses these.
   std::string_view admitting_node;
+  ViewerOrder order = kUnorderedViewer;
   std::string_view session;               // The path's component, with its prefix.
   std::optional<std::string_view> token;  // Of a join.
 };
