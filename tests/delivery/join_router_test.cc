@@ -120,6 +120,18 @@ TEST_P(JoinRouterTest, ReplicasLearnTheAudienceOnceThroughTheRelayTree) {
   EXPECT_EQ(get_audience(), 0U);
 }
 
+TEST_P(JoinRouterTest, ViewerWhoAsksEachNodeOnceDoesNotCountAtEach) {
+  network.save_segments();
+  for (const NodeId& node_id : network.get_node_ids()) {
+    network.get_segment(node_id, network.get_playlist(node_id).next_sequence - 1);
+    network.run_for(700ms);
+    // A replica counts a subscription without a reported audience as one viewer.
+    for (const NodeId& replica : network.config.membership().replicas()) {
+      EXPECT_LE(network.get_node(replica).service.get_audience(kLogId), 1U);
+    }
+  }
+}
+
 TEST(JoinOrderTest, OmitsTranscodedRenditionsAboveAPausedOne) {
   TestNetwork network(4, 3);
   // The ladder of a known id cannot change.

@@ -109,6 +109,17 @@ TEST_F(OnDemandTest, AudienceBelowTheThresholdGetsOnlyTheSource) {
   EXPECT_THAT(join_channel(), HasSubstr("/high.2/"));
 }
 
+TEST_F(OnDemandTest, SaturatedNodeStartsNoLadderForAMarginalAudience) {
+  start_on_demand(5);
+  processing_delays["x"] = 400ms;
+  send_frames(5 * kFps);
+  watch_source(6, 8s);
+  EXPECT_EQ(count_transcoded_frames(), 0);
+  processing_delays.clear();
+  watch_source(6, 6s);
+  EXPECT_THAT(join_channel(), HasSubstr("/high.2/"));
+}
+
 TEST_F(OnDemandTest, LadderRunsForAMinuteAfterItsAudienceAlsoThroughATakeover) {
   start_on_demand(5);
   watch_source(100, 4s);

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kHoldDuration = 60s;
 // Exceeds the interval of heartbeat replies. The viewers of a failed replica move to another.
 constexpr Duration kReportLifetime = 3s;
+// Delays make viewers repeat requests, so an overload would otherwise start further encoders.
+constexpr std::uint64_t kSaturatedThresholdFactor = 4;
 
 }  // namespace
 
@@ -75,8 +77,12 @@ bool RenditionDemand::reaches_threshold() const {
                                std::ranges::any_of(reports_, [](const auto& entry) {
                                  return entry.second.demand.is_source_unlisted();
                                });
-  return sum_reports(&pb::Demand::channel_audience) >=
-         (replaces_source ? 1 : get_transcode_min_viewers(config));
+  std::uint64_t threshold = replaces_source ? 1 : get_transcode_min_viewers(config);
+  // At a threshold of 1, joins have listed the rendition already.
+  if (threshold > 1 && context_.is_saturated() && get_demand_age() >= kHoldDuration) {
+    threshold *= kSaturatedThresholdFactor;
+  }
+  return sum_reports(&pb::Demand::channel_audience) >= threshold;
 }
 
 std::uint64_t RenditionDemand::sum_reports(std::uint32_t (pb::Demand::*get_count)() const) const {

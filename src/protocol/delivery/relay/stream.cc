@@ -13,6 +13,9 @@ namespace vmesh::delivery {
 namespace {
 
 constexpr Duration kDemandDuration = 10s;
+// A viewer asks about once per segment. One that fails over, or hedges, asks many nodes once each.
+constexpr Duration kMinPresenceDuration = 1500ms;
+constexpr Duration kMaxPresenceGap = 3s;
 constexpr Duration kReadDemandDuration = ReadBarrier::kTimeout;
 // A late segment suggests a lost cabinet, which may also have held the source that pushes. Probing
 // that source replaces it while the takeover runs.
@@ -63,7 +66,8 @@ void Stream::demand_notices() {
 
 void Stream::demand_segments() {
   if (!needs_segments()) timer_.request_update();
-  segment_demand_time_ = context_.get_time();
+  const MonotonicTime now = context_.get_time();
+  if (now - std::exchange(segment_demand_time_, now) >= kMaxPresenceGap) presence_start_time_ = now;
   demand_notices();
 }
 
@@ -152,8 +156,10 @@ SegmentPointer Stream::find_segment(MediaId media_id) {
 std::uint32_t Stream::count_audience() const {
   const MonotonicTime now = context_.get_time();
   const bool is_requested = now - segment_demand_time_ < kDemandDuration;
+  const bool has_viewer = now - segment_demand_time_ < kMaxPresenceGap &&
+                          segment_demand_time_ - presence_start_time_ >= kMinPresenceDuration;
   return subscribers_.get_audience(log_id_.number) +
-         (is_requested ? std::max(1U, audience_.get_viewer_count(now)) : 0);
+         std::max(has_viewer ? 1U : 0U, is_requested ? audience_.get_viewer_count(now) : 0U);
 }
 
 bool Stream::needs_notices() const {

@@ -139,6 +139,7 @@ class Stream {
   MonotonicTime viewer_end_time_ = kDistantPast;
   MonotonicTime read_end_time_ = kDistantPast;
   MonotonicTime segment_demand_time_ = kDistantPast;
+  MonotonicTime presence_start_time_;  // The first of the demands since the last long gap.
   AudienceMeter audience_;
 };
 
