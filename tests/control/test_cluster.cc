@@ -232,6 +232,8 @@ void TestCluster::execute_node_effects(Node& node) {
   for (Effect& effect : node.context->take_effects()) {
     if (auto* send = std::get_if<SendMessage>(&effect)) send_message(node_id, std::move(*send));
     if (auto* save = std::get_if<SaveDirectory>(&effect); save != nullptr && node.syncs_directory) {
+      save->append_channels();
+      save->append_channels();
       node.snapshot = save->is_increment ? node.snapshot + save->snapshot : save->snapshot;
       node.saved_byte_count += save->snapshot.size();
       ++node.save_count;

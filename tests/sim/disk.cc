@@ -146,7 +146,9 @@ void Disk::complete_file_operation() {
           [&](const DeleteSegment& deletion) { image_.segments.erase(deletion.key); },
           [&](SaveDirectory& save) {
             if (is_failing) return;
-            image_.directory = save.is_increment ? image_.directory + save.snapshot : save.snapshot;
+            save.append_channels();
+            if (!save.is_increment) image_.directory.clear();
+            image_.directory += save.snapshot;
             callbacks_.complete(DirectorySaved{save.save_number});
           }},
       operation);

@@ -103,6 +103,7 @@ void DirectoryStore::run_writer() {
     if (!snapshot) return;
     const bool is_last_attempt = stopping_;
     lock.unlock();
+    snapshot->append_channels();
     const bool is_written = try_write_snapshot(*snapshot);
     if (is_written) handlers_.on_input(DirectorySaved{snapshot->save_number});
     lock.lock();

@@ -14,6 +14,15 @@ constexpr double kSaveBytesPerSecond = 20'000;
 // A save that takes this long may have failed, so the next one is complete.
 constexpr Duration kSaveTimeout = 5s;
 constexpr int kMaxChunkEntryCount = 256;
+// The tags and lengths of a channel, and of a chunk that has no other.
+constexpr std::size_t kMaxChannelOverhead = 12;
+
+// Omits the overhead of the channels.
+std::size_t count_bytes(const SaveDirectory& save) {
+  std::size_t size = save.snapshot.size();
+  for (const SharedBytes& bytes : save.channels) size += bytes->size();
+  return size;
+}
 
 void add_playback_keys(const PolicyStore& store, pb::DirectorySnapshot::Entries& entries) {
   if (store.get_keys().version() == 0) return;
@@ -78,40 +87,38 @@ void DirectorySaver::advance_waiters() {
 void DirectorySaver::save_directory() {
   const pb::DirectorySnapshot header = create_header_();
   const std::optional<Directory::Keys> keys = context_.get_directory().take_unsaved_keys();
-  std::string bytes;
-  is_increment_ = false;
+  SaveDirectory save;
+  std::size_t size = 0;
   if (keys && durable_save_number_ == save_number_ && settings_ == serialize_settings() &&
       header.revision() >= revision_) {
-    bytes = serialize_changes(*keys, header.revision());
-    is_increment_ = bytes.size() + SaveDirectory::kIncrementOverhead <= increment_budget_;
+    save = create_increment(*keys, header.revision());
+    size = count_bytes(save) + kMaxChannelOverhead * save.channels.size();
+    save.is_increment = size + SaveDirectory::kIncrementOverhead <= increment_budget_;
   }
+  is_increment_ = save.is_increment;
   if (is_increment_) {
-    increment_budget_ -= bytes.size() + SaveDirectory::kIncrementOverhead;
+    increment_budget_ -= size + SaveDirectory::kIncrementOverhead;
   } else {
-    bytes = serialize_directory(header);
-    increment_budget_ = SaveDirectory::get_increment_budget(bytes.size());
+    save = create_complete_save(header);
+    size = count_bytes(save);
+    increment_budget_ = SaveDirectory::get_increment_budget(size);
   }
   mark_saved();
   revision_ = header.revision();
   save_time_ = context_.get_time();
-  const Duration interval = from_seconds(static_cast<double>(bytes.size()) / kSaveBytesPerSecond);
+  const Duration interval = from_seconds(static_cast<double>(size) / kSaveBytesPerSecond);
   next_save_time_ = save_time_ + kMinSaveInterval + std::min(kMaxSaveInterval, interval);
-  context_.emit(SaveDirectory{std::move(bytes), ++save_number_, is_increment_});
+  save.save_number = ++save_number_;
+  context_.emit(std::move(save));
 }
 
-std::string DirectorySaver::serialize_directory(const pb::DirectorySnapshot& header) const {
+SaveDirectory DirectorySaver::create_complete_save(const pb::DirectorySnapshot& header) const {
   const Directory& directory = context_.get_directory();
   std::string bytes = header.SerializeAsString();
   // Chunks stay in the cache, and reuse their strings.
   pb::DirectorySnapshot chunk;
   pb::DirectorySnapshot::Entries& entries = *chunk.mutable_entries();
   for (const auto& [id, node] : directory.get_nodes()) entries.add_nodes(node.get_bytes());
-  for (const auto& [name, config] : directory.get_channels()) {
-    entries.add_channels(config.get_bytes());
-    if (entries.channels_size() < kMaxChunkEntryCount) continue;
-    chunk.AppendToString(&bytes);
-    entries.Clear();
-  }
   add_playback_keys(directory.get_policy_store(), entries);
   for (const auto& [id, page] : directory.get_policy_store().get_pages()) {
     add_page(page, entries);
@@ -120,26 +127,33 @@ std::string DirectorySaver::serialize_directory(const pb::DirectorySnapshot& hea
     entries.Clear();
   }
   chunk.AppendToString(&bytes);
-  return bytes;
+  SaveDirectory save{std::move(bytes)};
+  save.channels.reserve(directory.get_channels().size());
+  for (const auto& [name, config] : directory.get_channels()) {
+    save.channels.push_back(config.get_shared_bytes());
+  }
+  return save;
 }
 
-std::string DirectorySaver::serialize_changes(const Directory::Keys& keys,
-                                              std::uint64_t revision) const {
+SaveDirectory DirectorySaver::create_increment(const Directory::Keys& keys,
+                                               std::uint64_t revision) const {
   const Directory& directory = context_.get_directory();
   pb::DirectorySnapshot increment;
   increment.set_revision(revision);
   pb::DirectorySnapshot::Entries& entries = *increment.mutable_entries();
   for (const NodeId& id : keys.node_ids)
     entries.add_nodes(directory.get_nodes().at(id).get_bytes());
+  SaveDirectory save;
   for (const std::string& name : keys.channel_names) {
-    entries.add_channels(directory.get_channels().at(name).get_bytes());
+    save.channels.push_back(directory.get_channels().at(name).get_shared_bytes());
   }
   const PolicyStore& store = directory.get_policy_store();
   if (keys.has_playback_keys) add_playback_keys(store, entries);
   for (const PageId page_id : keys.page_ids) {
     if (const pb::RevocationPage* page = store.find_page(page_id)) add_page(*page, entries);
   }
-  return increment.SerializeAsString();
+  save.snapshot = increment.SerializeAsString();
+  return save;
 }
 
 }  // namespace vmesh::control

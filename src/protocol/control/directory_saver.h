@@ -36,9 +36,9 @@ class DirectorySaver {
   [[nodiscard]] bool has_changes() const;
   void advance_waiters();
   void save_directory();
-  [[nodiscard]] std::string serialize_directory(const pb::DirectorySnapshot& header) const;
-  [[nodiscard]] std::string serialize_changes(const Directory::Keys& keys,
-                                              std::uint64_t revision) const;
+  [[nodiscard]] SaveDirectory create_complete_save(const pb::DirectorySnapshot& header) const;
+  [[nodiscard]] SaveDirectory create_increment(const Directory::Keys& keys,
+                                               std::uint64_t revision) const;
 
   Context& context_;
   std::function<pb::DirectorySnapshot()> create_header_;

@@ -13,14 +13,14 @@ constexpr int kMaxPageEntryCount = 256;
 }  // namespace
 
 void DirectoryUploader::continue_upload(StoreEra era) {
-  if (pages_.empty() || pages_.front().store_era() != era) create_pages(era);
+  if (pages_.empty() || pages_.front().upload.store_era() != era) create_pages(era);
   send_page();
 }
 
 void DirectoryUploader::create_pages(StoreEra era) {
   pages_.clear();
   const auto add_page = [&] {
-    pb::DirectoryUpload& page = pages_.emplace_back();
+    pb::DirectoryUpload& page = pages_.emplace_back().upload;
     page.set_store_era(era);
     page.set_token(context_.generate_token());
     return page.mutable_entries();
@@ -39,8 +39,8 @@ void DirectoryUploader::create_pages(StoreEra era) {
   entries = add_page();
   for (const auto& [name, config] : context_.get_directory().get_channels()) {
     if (!is_valid_name(name)) continue;  // An archive, which its channel's entry lists.
-    if (entries->channels_size() == kMaxPageEntryCount) entries = add_page();
-    entries->add_channels()->ParseFromString(config.get_bytes());
+    if (std::ssize(pages_.back().channels) == kMaxPageEntryCount) entries = add_page();
+    pages_.back().channels.push_back(config.get_shared_bytes());
   }
   // It ignores a revocation page until it has the page's channel.
   const std::ptrdiff_t record_page_count = std::ssize(pages_);
@@ -50,21 +50,26 @@ void DirectoryUploader::create_pages(StoreEra era) {
     *entries->mutable_policy()->add_revocation_pages() = page;
   }
   // In different orders, the nodes make the controllers write different keys.
+  const auto get_token = [](const Page& page) { return page.upload.token(); };
   const auto channel_pages = pages_.begin() + node_page_count;
-  std::ranges::sort(pages_.begin(), channel_pages, {}, &pb::DirectoryUpload::token);
+  std::ranges::sort(pages_.begin(), channel_pages, {}, get_token);
   const auto revocation_pages = pages_.begin() + record_page_count;
-  std::ranges::sort(channel_pages, revocation_pages, {}, &pb::DirectoryUpload::token);
-  std::ranges::sort(revocation_pages, pages_.end(), {}, &pb::DirectoryUpload::token);
+  std::ranges::sort(channel_pages, revocation_pages, {}, get_token);
+  std::ranges::sort(revocation_pages, pages_.end(), {}, get_token);
 }
 
 void DirectoryUploader::send_page() {
   pb::Message message;
-  *message.mutable_control()->mutable_upload_request() = pages_.front();
+  pb::DirectoryUpload& upload = *message.mutable_control()->mutable_upload_request();
+  upload = pages_.front().upload;
+  for (const SharedBytes& bytes : pages_.front().channels) {
+    upload.mutable_entries()->add_channels()->ParseFromString(*bytes);
+  }
   controllers_.send(message);
 }
 
 bool DirectoryUploader::handle_response(const pb::DirectoryUpload& response) {
-  if (pages_.empty() || pages_.front().token() != response.token()) return false;
+  if (pages_.empty() || pages_.front().upload.token() != response.token()) return false;
   pages_.pop_front();
   if (!pages_.empty()) send_page();
   return pages_.empty();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "control/controller_selector.h"
 #include "control/store.h"
@@ -21,12 +22,18 @@ class DirectoryUploader {
   [[nodiscard]] bool is_running() const { return !pages_.empty(); }
 
  private:
+  struct Page {
+    pb::DirectoryUpload upload;
+    // Parsed only to be sent: 100,000 at once would stop the core for 0.4 s.
+    std::vector<SharedBytes> channels;
+  };
+
   void create_pages(StoreEra era);
   void send_page();
 
   Context& context_;
   ControllerSelector& controllers_;
-  std::deque<pb::DirectoryUpload> pages_;  // Not yet in the store.
+  std::deque<Page> pages_;  // Not yet in the store.
 };
 
 }  // namespace vmesh::control

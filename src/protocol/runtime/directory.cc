@@ -95,7 +95,7 @@ bool Directory::has_foreign_id(const pb::ChannelConfig& config) const {
          std::ranges::any_of(config.archives(), is_foreign, &pb::ArchivedGeneration::id);
 }
 
-bool Directory::update_channel(const pb::ChannelConfig& config) {
+bool Directory::update_channel(const pb::ChannelConfig& config, const SharedBytes& bytes) {
   const pb::ChannelConfig* known = find_channel(config.id());
   if (known != nullptr && !config.deleted() && get_log_count(config) != get_log_count(*known)) {
     return false;
@@ -108,10 +108,10 @@ bool Directory::update_channel(const pb::ChannelConfig& config) {
       return false;
     }
   }
-  if (has_foreign_id(config) || !replace_channel(config)) return false;
+  if (has_foreign_id(config) || !replace_channel(config, bytes)) return false;
   update_archives(config);
   policy_store_->remove_orphan_pages(config);
-  if (listener_) listener_({true, channels_.at(config.name()).get_bytes()});
+  if (listener_) listener_({true, channels_.at(config.name()).get_shared_bytes()});
   return true;
 }
 
@@ -140,15 +140,18 @@ void Directory::update_policy(const pb::PolicyEntries& entries) {
   }
   if (!accepted.has_playback_keys() && accepted.revocation_pages().empty()) return;
   ++policy_change_count_;
-  if (listener_) listener_({.bytes = accepted.SerializeAsString(), .is_policy = true});
+  if (listener_)
+    listener_({.bytes = std::make_shared<const std::string>(accepted.SerializeAsString()),
+               .is_policy = true});
 }
 
 void Directory::apply_update(const DirectoryUpdate& update) {
   if (update.is_policy) {
-    if (pb::PolicyEntries entries; entries.ParseFromString(update.bytes)) update_policy(entries);
+    if (pb::PolicyEntries entries; entries.ParseFromString(*update.bytes)) update_policy(entries);
   } else if (update.is_channel) {
-    if (pb::ChannelConfig config; config.ParseFromString(update.bytes)) update_channel(config);
-  } else if (pb::NodeInfo node; node.ParseFromString(update.bytes)) {
+    if (pb::ChannelConfig config; config.ParseFromString(*update.bytes))
+      update_channel(config, update.bytes);
+  } else if (pb::NodeInfo node; node.ParseFromString(*update.bytes)) {
     update_node(node);
   }
 }
@@ -184,9 +187,9 @@ void Directory::update_archives(const pb::ChannelConfig& config) {
   }
 }
 
-bool Directory::replace_channel(const pb::ChannelConfig& config) {
+bool Directory::replace_channel(const pb::ChannelConfig& config, const SharedBytes& bytes) {
   const bool is_stored = is_valid_name(config.name());  // The store has no record of an archive.
-  const auto [entry, inserted] = channels_.try_emplace(config.name());
+  const auto [entry, inserted] = channels_.try_emplace(config.name(), parsed_channels_);
   const auto proves_deletion = [&](const pb::ChannelConfig& tombstone) {
     return tombstone.deleted() && (tombstone.initialized() || !is_stored);
   };
@@ -211,7 +214,7 @@ bool Directory::replace_channel(const pb::ChannelConfig& config) {
   if (unsaved_keys_) unsaved_keys_->channel_names.insert(config.name());
   policy_store_->count_channel(config, 1);
   if (is_stored) checksum_ += compute_checksum(config);
-  entry->second.set_message(config);
+  entry->second.set_message(config, bytes);
   if (!config.deleted()) channels_by_id_[config.id()] = &entry->second;
   ++channel_change_count_;
   highest_version_ = std::max(highest_version_, config.version());
@@ -227,14 +230,14 @@ bool Directory::update_node(const pb::NodeInfo& node) {
     return false;
   }
   remove_node(node.id());
-  nodes_[node.id()].set_message(node);
+  nodes_.try_emplace(node.id(), parsed_nodes_).first->second.set_message(node);
   checksum_ += compute_checksum(node);
   if (unsaved_keys_) unsaved_keys_->node_ids.insert(node.id());
   if (node.lifecycle() != pb::LIFECYCLE_REMOVED) cabinets_[node.cabinet()].insert(node.id());
   changed_nodes_.insert(node.id());
   highest_version_ = std::max(highest_version_, node.version());
   ++node_change_count_;
-  if (listener_) listener_({false, nodes_.at(node.id()).get_bytes()});
+  if (listener_) listener_({false, nodes_.at(node.id()).get_shared_bytes()});
   return true;
 }
 
@@ -287,8 +290,8 @@ void Directory::release_node(const NodeId& node_id) {
 }
 
 void Directory::release_unused_entries() {
-  for (auto& [name, config] : channels_) config.release_if_unused();
-  for (auto& [node_id, node] : nodes_) node.release_if_unused();
+  parsed_channels_.release_unused();
+  parsed_nodes_.release_unused();
 }
 
 std::vector<ChannelId> Directory::take_changed_channels() { return take_all(changed_channels_); }

@@ -28,7 +28,7 @@ class PolicyStore;
 // An entry that a directory has accepted.
 struct DirectoryUpdate {
   bool is_channel = false;
-  std::string bytes;  // A serialized ChannelConfig, NodeInfo or PolicyEntries.
+  SharedBytes bytes;  // A serialized ChannelConfig, NodeInfo or PolicyEntries.
   bool is_policy = false;
 };
 
@@ -51,7 +51,7 @@ class Directory {
   // State machines are sized for a channel's logs, so a configuration that changes the number of
   // renditions of a known id is refused too. So is one with an id of another channel, and an entry
   // that would undo a change. See core/write_stamp.h.
-  bool update_channel(const pb::ChannelConfig& config);
+  bool update_channel(const pb::ChannelConfig& config) { return update_channel(config, nullptr); }
   bool update_node(const pb::NodeInfo& node);
   void remove_node(const NodeId& node_id);
   // Adds the playback keys, their deletions and the revocation pages that are new.
@@ -59,7 +59,7 @@ class Directory {
   [[nodiscard]] const PolicyStore& get_policy_store() const { return *policy_store_; }
 
   // `listener` gets each successful update. Another directory that applies
-  // them all in order is equal to this one.
+  // them all in order is equal to this one, and shares the bytes of its channels.
   void set_listener(std::function<void(DirectoryUpdate)> listener) {
     listener_ = std::move(listener);
   }
@@ -132,10 +132,14 @@ class Directory {
 
  private:
   [[nodiscard]] bool has_foreign_id(const pb::ChannelConfig& config) const;
-  bool replace_channel(const pb::ChannelConfig& config);
+  // In each, `bytes` is null, or the serialized `config`.
+  bool update_channel(const pb::ChannelConfig& config, const SharedBytes& bytes);
+  bool replace_channel(const pb::ChannelConfig& config, const SharedBytes& bytes = nullptr);
   void update_archives(const pb::ChannelConfig& config);
 
   std::function<void(DirectoryUpdate)> listener_;
+  ChannelMap::mapped_type::ParsedSet parsed_channels_;
+  NodeMap::mapped_type::ParsedSet parsed_nodes_;
   ChannelMap channels_;
   // Points into channels_, and excludes deleted channels. Nearly every message needs a lookup.
   std::unordered_map<ChannelId, CompactMessage<pb::ChannelConfig>*> channels_by_id_;

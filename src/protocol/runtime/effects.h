@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "codec/encoder.h"
+#include "core/compact_message.h"
 #include "core/error.h"
 #include "core/ids.h"
 #include "core/payload.h"
@@ -101,6 +102,11 @@ struct SaveDirectory {
   // `snapshot` is appended to the persisted one instead. The previous save is durable, and is this
   // process's own.
   bool is_increment = false;
+  // Serialized ChannelConfigs that `snapshot` still lacks. With 100,000, copying them takes 0.15 s.
+  std::vector<SharedBytes> channels;
+
+  // Moves `channels` into `snapshot`. The host calls it first, outside the core's thread.
+  void append_channels();
 
   // Bounds the increments after a snapshot of `size` bytes, each with kIncrementOverhead.
   static constexpr std::size_t get_increment_budget(std::size_t size) { return size / 4 + 16384; }
