@@ -8,6 +8,7 @@
 #include <random>
 
 #include "control/channel_request.h"
+#include "control/cluster_state.h"
 #include "control/repair.h"
 #include "control/test_cluster.h"
 #include "core/channel.h"
@@ -162,6 +163,42 @@ TEST(PlacementTest, SpreadsTakeoversOfThousandNodesEvenly) {
   EXPECT_LE(fleet.repair_candidates(), 1250 / 4);
   EXPECT_EQ(fleet.repair_candidates(), 0);
   EXPECT_LE(fleet.measure_spread().max_cores_after_loss, 0.7 * kBudgetCores);
+}
+
+TEST(PlacementTest, GivesSlowHostsNoNewRoleUntilOthersAreFull) {
+  Fleet fleet(6, 2);
+  const NodeId slow_id = create_node_info(1, 1).id();
+  fleet.model.set_slow(slow_id, true);
+  ASSERT_TRUE(fleet.add_channels(6));
+  const LoadModel::Node& node = *fleet.model.find_node(slow_id);
+  EXPECT_EQ(node.replica_count + node.standby_count + node.loads[Basis::kAll].primary_load, 0);
+  for (const pb::ChannelRecord& record : fleet.records) {
+    const NodeId& old_member = record.config().membership().replicas(0);
+    EXPECT_NE(choose_replacement_replica(fleet.model, record, old_member, {}), slow_id);
+  }
+
+  ASSERT_TRUE(fleet.add_channels(28));
+  EXPECT_GT(node.loads[Basis::kAll].primary_load, 0);
+}
+
+TEST(PlacementTest, AvoidsNodeOnlyWhileItReportsASlowHost) {
+  TestCluster cluster(4, 1, 2);
+  Context& context = *cluster.get_node("c4-n1").context;
+  const auto count_roles = [&](Duration delay, const std::string& prefix) {
+    context.set_link_source([=](const NodeId&) { return LinkEstimate{.processing_delay = delay}; });
+    for (Duration time{}; time < 20s; time += 500ms) {
+      context.update_saturation();
+      cluster.run_for(500ms);
+    }
+    int count = 0;
+    for (const std::string& name : {prefix + "1", prefix + "2"}) {
+      EXPECT_EQ(cluster.create_channel(name).status, 200);
+      count += static_cast<int>(get_role_nodes(cluster.get_stored_config(name)).count("c4-n1"));
+    }
+    return count;
+  };
+  EXPECT_EQ(count_roles(30ms, "slow"), 0);
+  EXPECT_GT(count_roles(0ms, "recovered"), 0);
 }
 
 TEST(PlacementTest, GivesPausedRenditionAStandbyWithSpareCores) {

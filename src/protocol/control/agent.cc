@@ -220,6 +220,7 @@ pb::Message Agent::create_report_message(Revision revision) const {
   *request->mutable_report()->mutable_replaced_store_ids() = get_replaced_store_ids();
   request->mutable_report()->set_registered(is_registered());
   request->mutable_report()->set_protocol_level(context_.get_directory().get_protocol_level());
+  request->mutable_report()->set_host_delay_ms(context_.get_host_delay() / 1ms);
   request->set_revision(revision);
   if (!is_registered()) {
     for (const pb::NodeInfo& controller : context_.get_settings().controllers) {

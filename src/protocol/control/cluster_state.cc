@@ -60,6 +60,7 @@ void ClusterState::update_model_node(const pb::NodeRecord& record) {
   const pb::NodeSummary& summary = monitor_.get_node_state(info.id()).summary;
   model_.set_node(info, health, is_leaving || summary.disk_unavailable(), summary.process_token(),
                   compute_disk_offer(info.id()));
+  model_.set_slow(info.id(), monitor_.get_node_state(info.id()).is_slow);
 }
 
 pb::DiskOffer ClusterState::compute_disk_offer(const NodeId& node_id) {

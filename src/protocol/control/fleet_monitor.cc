@@ -6,6 +6,8 @@
 #include <tuple>
 #include <utility>
 
+#include "runtime/host_delay.h"
+
 namespace vmesh::control {
 namespace {
 
@@ -14,6 +16,8 @@ constexpr Duration kUrgentIntervalPerController = 5ms;
 constexpr Duration kControllerTimeout = 2s;
 // Well below kControllerTimeout, so that no summary vouches for a controller that has failed.
 constexpr Duration kRecentSummaryAge = 1s;
+// Every second summary lists the heard controllers. Below kControllerTimeout by a whole summary.
+constexpr Duration kHeardIdsInterval = 900ms;
 constexpr Duration kReportTimeout = 3s;
 // A longer interval between two inputs means that the process was paused.
 constexpr Duration kPauseThreshold = 1s;
@@ -88,13 +92,16 @@ void FleetMonitor::handle_report(const NodeId& node_id, const pb::NodeReport& re
   summary.set_cpu_overloaded(report.cpu_overloaded());
   summary.set_delivery_unavailable(report.delivery_unavailable());
   summary.set_process_token(report.process_token());
+  summary.set_host_delay_ms(report.host_delay_ms());
   summary.set_drained(report.drained());
   summary.set_store_era(report.store_era());
   // The other controllers learn at the next tick that a node has appeared.
   if (!direct_ids_.contains(node_id)) {
     is_summary_urgent_ = true;
   }
-  update_node(summary, context_.get_time())->direct_report_time = context_.get_time();
+  NodeState& state = *update_node(summary, context_.get_time());
+  state.direct_report_time = context_.get_time();
+  state.is_announced = false;
   direct_ids_.insert(node_id);
 }
 
@@ -187,6 +194,24 @@ void FleetMonitor::expire_reports() {
       ++hearing_change_count_;
       changed_ids_.insert(node_id);
     }
+  }
+  update_slow_nodes();
+}
+
+void FleetMonitor::update_slow_nodes() {
+  const auto get_delay = [](const NodeState& state) {
+    return std::chrono::milliseconds(state.summary.host_delay_ms());
+  };
+  std::vector<Duration> delays;
+  for (const auto& [node_id, state] : nodes_) {
+    if (state.is_heard) delays.emplace_back(get_delay(state));
+  }
+  if (delays.empty()) return;
+  const auto median = delays.begin() + std::ssize(delays) / 2;
+  std::ranges::nth_element(delays, median);
+  for (auto& [node_id, state] : nodes_) {
+    const bool is_slow = is_slower_host(get_delay(state), *median);
+    if (std::exchange(state.is_slow, is_slow) != is_slow) changed_ids_.insert(node_id);
   }
 }
 
@@ -332,8 +357,9 @@ void FleetMonitor::send_summary() {
   // An acceptance must not outlive the first channel: the receiver may read an emptied store.
   summary->set_is_empty_store_accepted(is_store_accepted_ && mirror_.get_channels().empty());
   summary->set_has_lost_channels(has_lost_channels());
+  const bool lists_controllers = heard_ids_throttle_.try_acquire(now, kHeardIdsInterval);
   for (const auto& [controller_id, state] : controllers_) {
-    if (now - state.summary_time < kRecentSummaryAge && !state.is_flapping &&
+    if (lists_controllers && now - state.summary_time < kRecentSummaryAge && !state.is_flapping &&
         state.summary_time - state.return_time >= kMinHeardDuration) {
       summary->add_heard_controller_ids(controller_id);
     }
@@ -342,7 +368,8 @@ void FleetMonitor::send_summary() {
     return now - nodes_.at(node_id).direct_report_time >= kReportTimeout;
   });
   for (const NodeId& node_id : direct_ids_) {
-    const NodeState& state = nodes_.at(node_id);
+    NodeState& state = nodes_.at(node_id);
+    if (std::exchange(state.is_announced, true)) continue;
     pb::NodeSummary* node = summary->add_nodes();
     *node = state.summary;
     node->set_report_age_ms(static_cast<std::uint32_t>((now - state.direct_report_time) / 1ms));

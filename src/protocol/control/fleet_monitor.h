@@ -25,7 +25,9 @@ class FleetMonitor {
     MonotonicTime report_time = kDistantPast;
     MonotonicTime direct_report_time = kDistantPast;  // Of a report to this controller.
     std::optional<MonotonicTime> disk_failure_time;
-    bool is_heard = false;  // As of the last update_node or expire_reports.
+    bool is_announced = false;  // This controller's summaries have had its last direct report.
+    bool is_slow = false;       // Its host's delay far exceeds the median of the heard nodes.
+    bool is_heard = false;      // As of the last update_node or expire_reports.
   };
 
   FleetMonitor(ControllerContext& context, const StoreMirror& mirror);
@@ -40,7 +42,8 @@ class FleetMonitor {
   // Counts a registration that another controller just wrote as a report.
   void handle_registration(const NodeId& node_id);
 
-  // Returns the nodes that have appeared, fallen silent, restarted or reported another disk state.
+  // Returns the nodes that have appeared, fallen silent, restarted or reported another disk state,
+  // and those whose is_slow has changed.
   [[nodiscard]] std::set<NodeId> take_changed_nodes();
 
   [[nodiscard]] const NodeState& get_node_state(const NodeId& node_id) const;
@@ -110,6 +113,7 @@ class FleetMonitor {
   // Returns null for a node that the store lacks.
   NodeState* update_node(const pb::NodeSummary& summary, MonotonicTime report_time);
   void expire_reports();
+  void update_slow_nodes();
   [[nodiscard]] bool is_flapping(const NodeId& controller_id) const;
   void count_cabinets();
   // True if this controller has not been degraded or paused for node_timeout, and hears every
@@ -151,6 +155,7 @@ class FleetMonitor {
   // Since then, the owners have never stayed the same for kFlapTimeout.
   MonotonicTime first_change_time_;
   Throttle summary_throttle_;
+  Throttle heard_ids_throttle_;
   bool is_summary_urgent_ = false;
   MonotonicTime summary_time_ = kDistantPast;
 };

@@ -78,6 +78,7 @@ class LoadModel {
     NodeHealth health = NodeHealth::kSilent;
     bool disk_unavailable = false;
     bool is_draining = false;  // An operator has drained it, or is removing it.
+    bool is_slow = false;      // It keeps its roles, and gets one only if no other has the room.
     std::uint64_t process_token = 0;
     std::uint64_t default_retention_ms = 0;  // 0 until the node has registered with one.
     bool is_removed = false;
@@ -112,6 +113,9 @@ class LoadModel {
 
   void set_node(const pb::NodeInfo& info, NodeHealth health, bool disk_unavailable,
                 std::uint64_t process_token = 0, const pb::DiskOffer& disk_offer = {});
+  void set_slow(const NodeId& node_id, bool is_slow) {
+    nodes_[node_indexes_.at(node_id)].is_slow = is_slow;
+  }
   // Replaces the roles of the channel with this name. Ignores roles on unknown nodes.
   void set_channel(const pb::ChannelRecord& record);
   void remove_channel(const std::string& name);

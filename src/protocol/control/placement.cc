@@ -35,11 +35,12 @@ const Node* choose_primary(const LoadModel& model, const pb::ChannelRecord& reco
   const std::uint32_t slot = record.config().slot();
   const Basis basis = get_budget_basis(model, record);
   const auto has_room = [&](const Node& node) { return has_reserve(node, basis, cost); };
-  return choose_node(model, constraints, {slot, has_room}, [&](const Node& node) {
+  const auto is_unsurpassed = [&](const Node& node) { return has_room(node) && !node.is_slow; };
+  return choose_node(model, constraints, {slot, is_unsurpassed}, [&](const Node& node) {
     // Room for takeovers counts only among the nodes that can run the primary at all.
     const bool lacks_reserve = !has_room(node);
     return std::tuple(get_overload(node, basis, cost), lacks_reserve,
-                      lacks_reserve && !has_reserve(node, Basis::kOnAir, cost),
+                      lacks_reserve && !has_reserve(node, Basis::kOnAir, cost), node.is_slow,
                       !lacks_reserve && node.slot != slot,
                       get_utilization(node, get_basis(record), cost));
   });
@@ -61,15 +62,16 @@ const Node* choose_next_candidate(const LoadModel& model, const pb::ChannelRecor
   if (constraints.peers.size() == 1) {
     constraints.spread = &spread;
     const auto has_no_penalty = [&](const Node& node) {
-      return spread.get_penalty(node) == std::tuple(0, false, 0);
+      return spread.get_penalty(node) == std::tuple(false, 0, false, 0);
     };
     return choose_node(model, constraints, {slot, has_no_penalty},
                        [&](const Node& node) { return spread.get_score(node, slot); });
   }
   const Basis basis = get_budget_basis(model, record);
   const auto has_room = [&](const Node& node) { return get_overload(node, basis, cost) == 0; };
-  return choose_node(model, constraints, {slot, has_room}, [&](const Node& node) {
-    return std::tuple(!has_room(node), node.slot != slot, node.standby_count,
+  const auto is_unsurpassed = [&](const Node& node) { return has_room(node) && !node.is_slow; };
+  return choose_node(model, constraints, {slot, is_unsurpassed}, [&](const Node& node) {
+    return std::tuple(!has_room(node), node.is_slow, node.slot != slot, node.standby_count,
                       spread.get_count(node));
   });
 }
@@ -131,10 +133,11 @@ const Node* choose_less_loaded_primary(const LoadModel& model, const pb::Channel
   // Many nodes tie under this score, so that concurrent corrections choose different ones. A
   // preference for the slot would leave too few (journal/multi-host-runs.md).
   const Node* best = choose_node(model, constraints, {}, [&](const Node& node) {
-    return std::tuple(get_utilization(node, basis) > mean,
+    return std::tuple(node.is_slow, get_utilization(node, basis) > mean,
                       get_utilization(node, basis, cost / 2) > mean);
   });
-  const bool is_better = best != nullptr && get_utilization(*best, basis) <= mean &&
+  const bool is_better = best != nullptr && !best->is_slow &&
+                         get_utilization(*best, basis) <= mean &&
                          get_utilization(*best, basis) < get_utilization(*primary, basis, -cost);
   return is_better ? best : nullptr;
 }
@@ -156,10 +159,12 @@ bool place_channel(LoadModel& model, pb::ChannelRecord& record,
                           .avoided_nodes = &avoided_nodes,
                           .seed = config.id()};
   const auto has_space = [](const Node& node) { return node.has_unreserved_space(0); };
+  const auto is_unsurpassed = [&](const Node& node) { return has_space(node) && !node.is_slow; };
   while (config.membership().replicas_size() < kReplicaCount) {
     const Node* replica =
-        choose_node(model, constraints, {config.slot(), has_space}, [&](const Node& node) {
-          return std::tuple(!has_space(node), node.slot != config.slot(), node.replica_count);
+        choose_node(model, constraints, {config.slot(), is_unsurpassed}, [&](const Node& node) {
+          return std::tuple(!has_space(node), node.is_slow, node.slot != config.slot(),
+                            node.replica_count);
         });
     if (replica == nullptr) return false;
     config.mutable_membership()->add_replicas(replica->id);
@@ -249,7 +254,7 @@ const Node* choose_successor(const LoadModel& model, const pb::ChannelRecord& re
   const double mean = model.get_mean_utilization(Basis::kOnAir);
   // Many nodes tie, since other controllers choose at the same time.
   const Node* best = choose_node(model, constraints, {}, [&](const Node& node) {
-    return std::tuple(!has_reserve(node, Basis::kOnAir, cost),
+    return std::tuple(!has_reserve(node, Basis::kOnAir, cost), node.is_slow,
                       get_utilization(node, Basis::kOnAir) > mean);
   });
   const bool fits = best != nullptr && has_reserve(*best, Basis::kOnAir, cost) &&
@@ -283,10 +288,11 @@ std::optional<NodeId> choose_replacement_replica(const LoadModel& model,
   const auto get_penalty = [&](const Node& node) {
     return std::tuple(std::ranges::count(failed, &node),
                       std::ranges::count(failed, node.cabinet_index, &Node::cabinet_index),
-                      !node.has_unreserved_space(size.demand_bytes), node.repair_count);
+                      !node.has_unreserved_space(size.demand_bytes), node.is_slow,
+                      node.repair_bytes, node.repair_count);
   };
   const auto has_no_penalty = [&](const Node& node) {
-    return get_penalty(node) == std::tuple(0, 0, false, 0);
+    return get_penalty(node) == std::tuple(0, 0, false, false, 0, 0);
   };
   return get_id(
       choose_node(model, constraints, {config.slot(), has_no_penalty}, [&](const Node& node) {
@@ -337,7 +343,8 @@ std::optional<NodeId> choose_better_standby(const LoadModel& model, const pb::Ch
   // Several controllers may correct one excess at once. Many nodes tie under the coarse score, so
   // that they do not all choose the same one.
   const auto get_coarse_score = [&](const Node& node) {
-    return std::tuple(spread.get_count(node) >= spread.get_target_count(), node.slot != slot);
+    return std::tuple(node.is_slow, spread.get_count(node) >= spread.get_target_count(),
+                      node.slot != slot);
   };
   const auto get_score = [&](const Node& node) { return spread.get_score(node, slot); };
   const Node* best = restores_bound ? choose_node(model, constraints, {}, get_coarse_score)
@@ -347,7 +354,7 @@ std::optional<NodeId> choose_better_standby(const LoadModel& model, const pb::Ch
     return std::nullopt;
   }
   if (!spread.accepts_encoder(*best) && count <= spread.get_max_count()) return std::nullopt;
-  const bool is_healthy = best->health == NodeHealth::kHealthy;
+  const bool is_healthy = best->health == NodeHealth::kHealthy && !best->is_slow;
   const bool lowers_count = is_healthy && spread.get_pressure(*best) == 0 &&
                             spread.get_count(*best) < spread.get_target_count();
   const bool lowers_pressure = lacks_cpu && spread.get_pressure(*best) < pressure &&

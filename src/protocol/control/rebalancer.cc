@@ -118,7 +118,8 @@ Rebalancer::Fleet Rebalancer::list_stable_nodes() {
     ++stable_count;
     fleet.mean_utilization += get_utilization(node, Basis::kOnAir);
     fleet.mean_replica_count += node.replica_count;
-    if (node.repair_count == 0 && !moving_ids.contains(node.id)) fleet.nodes.push_back(&node);
+    if (node.repair_count == 0 && !node.is_slow && !moving_ids.contains(node.id))
+      fleet.nodes.push_back(&node);
   }
   if (fleet.nodes.empty()) return fleet;
   fleet.mean_utilization /= stable_count;

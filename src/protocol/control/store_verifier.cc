@@ -19,6 +19,7 @@ constexpr Duration kStableEraDuration = 1h;  // An era that lasts this long rest
 // After this long, `cluster accept-store` no longer waits for a node that reports but does not
 // upload.
 constexpr Duration kUploadTimeout = 20s;
+constexpr Duration kBootstrapInterval = 100ms;
 
 }  // namespace
 
@@ -84,6 +85,10 @@ bool StoreVerifier::has_node_beside_each_controller() const {
 void StoreVerifier::update_bootstrap() {
   const StoreMirror& mirror = state_.get_mirror();
   const MonotonicTime now = context_.get_time();
+  // The rest scans the nodes, and each registration of a new fleet leads here.
+  const bool may_end = !mirror.get_channels().empty() || state_.get_monitor().is_store_accepted() ||
+                       now >= bootstrap_deadline_.value_or(MonotonicTime::max());
+  if (!may_end && !bootstrap_throttle_.try_acquire(now, kBootstrapInterval)) return;
   // If the cluster is known not to be new, the silent nodes may have its channels.
   const bool awaits_nodes =
       state_.get_monitor().has_lost_channels() && !has_node_beside_each_controller();

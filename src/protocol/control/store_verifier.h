@@ -74,6 +74,7 @@ class StoreVerifier {
   MissingNode missing_node_;
   bool is_bootstrapping_ = true;
   std::optional<MonotonicTime> bootstrap_deadline_;
+  Throttle bootstrap_throttle_;
 };
 
 }  // namespace vmesh::control

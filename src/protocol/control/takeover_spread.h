@@ -42,8 +42,8 @@ class TakeoverSpread {
   [[nodiscard]] bool lacks_cpu(const Node& node, bool includes_rendition = false) const;
 
   // The part of the score that outranks the slot. Lower is better.
-  [[nodiscard]] std::tuple<int, bool, int> get_penalty(const Node& node) const {
-    return {get_pressure(node), get_count(node) >= target_count_,
+  [[nodiscard]] std::tuple<bool, int, bool, int> get_penalty(const Node& node) const {
+    return {node.is_slow, get_pressure(node), get_count(node) >= target_count_,
             is_oversubscribed_ ? 0 : get_takeover(node).count};
   }
   [[nodiscard]] auto get_score(const Node& node, std::uint32_t slot) const {
