@@ -108,6 +108,7 @@ def check_standbys(timeline: Timeline) -> Violations:
     history = timeline.history
     # The sequence of a checkpoint is that of the segment that follows it.
     checkpoints = index_events(timeline, "checkpoint_received")
+    writers = index_events(timeline, "segment_appended")
     for key, time_s in history.get_first_times("arrival").items():
         rendition = key[0], get_base_name(key[1])
         span = time_s - SEGMENT_S, time_s + SEGMENT_S
@@ -119,6 +120,8 @@ def check_standbys(timeline: Timeline) -> Violations:
             standbys = set(checkpoints.get((*rendition, key[2] + 1), {}))
         # A planned move may fall between the checkpoint and the arrival.
         primaries = {timeline.get_primary(rendition, item) or "" for item in (span[0], time_s)}
+        # A probe fetches the first segments of an on-demand rendition long after they were written.
+        primaries.update(writers.get((*rendition, key[2]), {}))
         cabinets = set(map(history.get_cabinet, standbys))
         if all(len(cabinets - {history.get_cabinet(item)}) < 2 for item in primaries):
             message = f"the checkpoint after {format_segment(key)} reached only {sorted(standbys)}"
