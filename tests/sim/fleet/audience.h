@@ -24,24 +24,36 @@ class Audience {
     std::uint64_t refusal_count = 0;
     // The longest wait of a follower for a segment since the last call, including a current wait.
     Duration max_wait{};
+    // Of the first join that listed the whole ladder, by on-demand channel.
+    std::map<std::size_t, MonotonicTime> ladder_times;
   };
 
   // `bitrates_bps` has one element per rendition of the scenario.
-  Audience(Fleet& fleet, const Scenario& scenario, std::vector<std::uint64_t> bitrates_bps);
+  // The channels from `ladder_count` on are transcoded on demand.
+  Audience(Fleet& fleet, const Scenario& scenario, std::vector<std::uint64_t> bitrates_bps,
+           std::size_t ladder_count);
 
   // Sends a join to a random node of `entry`, whose task this must be, until it is admitted. If it
   // `replaces_viewer`, a random viewer of the admitting cabinet then leaves.
   void join_channel(Shard& entry, std::size_t channel_index, bool replaces_viewer);
 
   // Each only while the fleet is not running.
-  // Moves each viewer of a lost cabinet to its backup within `max_delay`, as a player does.
-  void fail_over_viewers(std::size_t cabinet_index, Duration max_delay);
+  // Moves each viewer of a lost cabinet to its backup within `max_delay`, as a player does. If that
+  // is lost too, the viewer joins again at `entry`.
+  void fail_over_viewers(std::size_t cabinet_index, Shard& entry, Duration max_delay);
+  // The totals omit the waits and the refusals of a channel while it is stalled.
+  void set_stalled(std::size_t channel_index, bool is_stalled);
+  // Returns the highest delay of each watched rendition since the last call, in seconds.
+  [[nodiscard]] std::vector<double> take_delays_s(std::size_t channel_index);
   [[nodiscard]] std::size_t count_serving_nodes(std::size_t channel_index) const;
   [[nodiscard]] Totals take_totals();  // Omits lost cabinets.
   // Returns the bits per second that each running node sends to viewers.
   [[nodiscard]] std::vector<double> list_egress_bps() const;
 
  private:
+  // The names that a join listed, source first. Null if they are those of the scenario.
+  using Offer = std::shared_ptr<const std::vector<std::string>>;
+
   struct Follower {
     NodeHost* node = nullptr;
     std::size_t channel_index = 0;
@@ -50,6 +62,8 @@ class Audience {
     std::uint32_t viewer_count = 0;
     bool is_fetching = false;  // It stops at the first segment that no viewer needs.
     MonotonicTime advance_time;
+    MonotonicTime start_time;
+    Offer offer;
   };
   struct Viewer {
     Follower* follower = nullptr;
@@ -63,10 +77,15 @@ class Audience {
   struct Channel {
     std::mutex mutex;
     std::map<std::pair<std::size_t, Sequence>, std::uint64_t> segment_hashes;  // By rendition.
+    std::map<std::size_t, Duration> max_delays;                                // Likewise.
+    bool is_stalled = false;
+    MonotonicTime wait_start_time;  // The end of its last stall.
   };
 
-  void add_viewer(NodeHost& node, NodeHost* backup, std::size_t channel_index,
+  void add_viewer(NodeHost& node, NodeHost* backup, std::size_t channel_index, const Offer& offer,
                   bool replaces_viewer);
+  [[nodiscard]] Offer parse_offer(const std::string& playlist) const;
+  [[nodiscard]] Duration get_wait(const Follower& follower, MonotonicTime now) const;
   // Retries until the status is 200, and steps down from a withdrawn rendition.
   void send_request(Follower& follower, ViewerRequest::Kind kind, std::optional<Sequence> sequence);
   void handle_segment(Follower& follower, Sequence sequence, const std::string& body);
@@ -74,6 +93,7 @@ class Audience {
   Fleet& fleet_;
   const Scenario& scenario_;
   std::vector<std::uint64_t> bitrates_bps_;
+  std::size_t ladder_count_;
   std::vector<Cabinet> cabinets_;
   std::deque<Channel> channels_;
 };

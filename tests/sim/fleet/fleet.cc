@@ -6,10 +6,17 @@
 #include <exception>
 #include <thread>
 
+#include "sim/fleet/stand_in.h"
+
 namespace vmesh::sim::fleet {
 namespace {
 
 constexpr Duration kCabinetDelay = 100us;
+
+void schedule_start(Shard& shard, Process& process) {
+  Environment& environment = shard.get_environment();
+  environment.schedule(environment.get_random().draw_duration(0s, 1s), [&] { process.start(); });
+}
 
 }  // namespace
 
@@ -30,14 +37,16 @@ void Shard::send_packet(Address source, Address destination, Task deliver) {
 
 void Shard::post_task(const Shard& destination, Task task) {
   if (&destination == this) return environment_->schedule(kCabinetDelay, std::move(task));
-  if (destination.is_lost_) return;
+  if (is_lost_ || destination.is_lost_) return;
   outboxes_.at(fleet_.window_index_ % 2)[destination.index_].emplace_back(
       environment_->get_time() + kUplinkDelay, std::move(task));
 }
 
 Fleet::Fleet(const Scenario& scenario, std::uint64_t uplink_bps, std::uint64_t seed,
-             unsigned thread_count)
-    : cabinet_count_(scenario.topology.cabinet_count), thread_count_(thread_count) {
+             unsigned thread_count, bool uses_stand_ins)
+    : cabinet_count_(scenario.topology.cabinet_count),
+      thread_count_(thread_count),
+      start_times_(scenario.topology.channel_count, MonotonicTime::max()) {
   Random random(seed);
   Settings settings = scenario.node_settings;
   for (std::size_t index = 0; index < cabinet_count_; ++index) {
@@ -45,11 +54,20 @@ Fleet::Fleet(const Scenario& scenario, std::uint64_t uplink_bps, std::uint64_t s
   }
   for (std::size_t index = 0; index < cabinet_count_; ++index) {
     Shard& shard = add_shard(scenario, random.draw_bits());
+    const auto directory = std::make_shared<CabinetDirectory>();
     for (std::uint32_t slot = 0; slot < scenario.topology.nodes_per_cabinet; ++slot) {
       settings.self = create_node_info(index, slot);
       settings.self.set_uplink_bps(uplink_bps);
       if (scenario.region_count > 1) {
         settings.self.set_region(fmt::format("r{}", index % scenario.region_count));
+      }
+      if (scenario.zone_count != 0) {
+        settings.self.set_zone(fmt::format("z{}", index % scenario.zone_count));
+      }
+      if (uses_stand_ins) {
+        add_process(shard,
+                    std::make_unique<StandIn>(shard.context_, settings.self, *this, directory));
+        continue;
       }
       auto node = std::make_unique<NodeHost>(shard.context_, settings, shard);
       shard.nodes_.push_back(nodes_by_host_[settings.self.host()] = node.get());
@@ -79,9 +97,8 @@ Shard& Fleet::add_shard(const Scenario& scenario, std::uint64_t seed) {
 }
 
 void Fleet::add_process(Shard& shard, std::unique_ptr<Process> process) {
-  Environment& environment = shard.get_environment();
-  environment.schedule(environment.get_random().draw_duration(0s, 1s),
-                       [&host = *process] { host.start(); });
+  schedule_start(shard, *process);
+  shards_by_id_[process->get_id()] = &shard;
   processes_.push_back(std::move(process));
   process_shards_.push_back(&shard);
 }
@@ -91,8 +108,22 @@ Shard& Fleet::get_shard(Address address) const {
 }
 
 void Fleet::lose_cabinet(std::size_t cabinet_index) {
-  shards_[cabinet_index]->is_lost_ = true;
-  shards_[cabinet_count_ + cabinet_index]->is_lost_ = true;
+  ++lost_count_;
+  set_cabinet_lost(cabinet_index, true);
+}
+
+void Fleet::restore_cabinet(std::size_t cabinet_index) {
+  --lost_count_;
+  set_cabinet_lost(cabinet_index, false);
+}
+
+void Fleet::set_cabinet_lost(std::size_t cabinet_index, bool is_lost) {
+  for (const auto& process : processes_) {
+    Shard& shard = get_shard(process->get_address());
+    if (shard.index_ % cabinet_count_ != cabinet_index) continue;
+    shard.is_lost_ = is_lost;
+    is_lost ? process->stop() : schedule_start(shard, *process);
+  }
 }
 
 void Fleet::run_for(Duration duration) {
@@ -136,7 +167,7 @@ void Fleet::run_window(Shard& shard) {
     }
     outbox.clear();
   }
-  if (!shard.is_lost_) environment.run_for(kUplinkDelay);
+  environment.run_for(kUplinkDelay);
 }
 
 }  // namespace vmesh::sim::fleet

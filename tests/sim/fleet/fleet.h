@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <unordered_map>
 #include <vector>
 
 #include "sim/cluster.h"
@@ -13,6 +14,11 @@ namespace vmesh::sim::fleet {
 
 // One way. Shards run independently for this long, so it must not exceed any delay between them.
 inline constexpr Duration kUplinkDelay = 5ms;
+
+// Bitrates and uplinks are this many times lower than in production.
+inline constexpr std::uint64_t kBitrateDivisor = 750;
+inline constexpr std::uint64_t kSourceBps = 6'000'000 / kBitrateDivisor;
+inline constexpr std::uint32_t kFps = 2;
 
 class Fleet;
 
@@ -56,14 +62,24 @@ class Shard : public Network, public NodeObserver {
 // for the const ones.
 class Fleet {
  public:
-  // Starts every process within the first second. Cabinet N has the shard index N.
+  // Starts every process within the first second. Cabinet N has the shard index N. If it
+  // `uses_stand_ins`, each node is a StandIn, and no shard has a NodeHost.
   Fleet(const Scenario& scenario, std::uint64_t uplink_bps, std::uint64_t seed,
-        unsigned thread_count);
+        unsigned thread_count, bool uses_stand_ins);
 
   // Rethrows the exception of a task. `duration` is rounded up to a multiple of kUplinkDelay.
   void run_for(Duration duration);
-  // The cabinet, its controller and its clients stop silently, for good.
+  // The cabinet and its controller lose power, and its clients are cut off.
   void lose_cabinet(std::size_t cabinet_index);
+  // Its processes start again within a second.
+  void restore_cabinet(std::size_t cabinet_index);
+  // The scheduled send time of a channel's frame 0. The default is never.
+  void set_start_time(std::size_t channel_index, MonotonicTime time) {
+    start_times_[channel_index] = time;
+  }
+  [[nodiscard]] MonotonicTime get_start_time(std::size_t channel_index) const {
+    return start_times_[channel_index];
+  }
 
   [[nodiscard]] MonotonicTime get_time() const {
     return MonotonicTime(window_index_ * kUplinkDelay);
@@ -71,6 +87,13 @@ class Fleet {
   [[nodiscard]] std::size_t get_cabinet_count() const { return cabinet_count_; }
   [[nodiscard]] const std::vector<std::unique_ptr<Shard>>& get_shards() const { return shards_; }
   [[nodiscard]] Shard& get_shard(Address address) const;
+  [[nodiscard]] Shard& get_shard(const NodeId& process_id) const {
+    return *shards_by_id_.at(process_id);
+  }
+  [[nodiscard]] bool is_lost(const NodeId& process_id) const {
+    return lost_count_ != 0 && get_shard(process_id).is_lost();
+  }
+  [[nodiscard]] std::size_t count_running_cabinets() const { return cabinet_count_ - lost_count_; }
   // By address: the nodes, then the controllers.
   [[nodiscard]] const std::vector<std::unique_ptr<Process>>& get_processes() const {
     return processes_;
@@ -86,15 +109,19 @@ class Fleet {
 
   Shard& add_shard(const Scenario& scenario, std::uint64_t seed);
   void add_process(Shard& shard, std::unique_ptr<Process> process);
+  void set_cabinet_lost(std::size_t cabinet_index, bool is_lost);
   void run_window(Shard& shard);
 
   std::size_t cabinet_count_;
+  std::size_t lost_count_ = 0;
   unsigned thread_count_;
+  std::vector<MonotonicTime> start_times_;
   std::int64_t window_index_ = 0;
   ConfigurationStore store_;
   std::vector<std::unique_ptr<Shard>> shards_;  // The cabinets, the controllers, the store.
   std::vector<std::unique_ptr<Process>> processes_;
   std::vector<Shard*> process_shards_;
+  std::unordered_map<NodeId, Shard*> shards_by_id_;
   std::vector<ControllerHost*> controllers_;
   std::map<std::string, NodeHost*> nodes_by_host_;
 };

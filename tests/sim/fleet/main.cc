@@ -22,7 +22,7 @@ int run_command(int argument_count, char** argument_values) {
       .thread_count = std::max(1U, std::thread::hardware_concurrency()),
       .get_freed_bytes = [] { return freed_bytes; }};
   vmesh::sim::Topology& topology = options.topology;
-  CLI::App app("Simulates a fleet through a cabinet loss, and prints its load per process.");
+  CLI::App app("Simulates a fleet through a loss, and prints its load per process.");
   app.option_defaults()->always_capture_default();
   app.add_option("--cabinets", topology.cabinet_count)->check(CLI::Range(4, 250));
   app.add_option("--nodes-per-cabinet", topology.nodes_per_cabinet)->check(CLI::Range(1, 250));
@@ -34,10 +34,22 @@ int run_command(int argument_count, char** argument_values) {
   app.add_option("--raid-viewers", options.raid_viewer_count, "They join a cold channel in 4 s");
   app.add_option("--ramp-s", options.ramp_s)->check(CLI::Range(1, 3600));
   app.add_option("--uplink-gbps", options.uplink_gbps)->check(CLI::Range(0.1, 1000.0));
-  app.add_flag("--cabinet-loss,!--no-cabinet-loss", options.loses_cabinet);
+  app.add_option("--zones", options.zone_count)->check(CLI::Range(3, 250));
+  app.add_option("--on-demand-channels", options.on_demand_channel_count);
+  app.add_flag("--late-starts", options.has_late_starts, "A tenth of the channels start in 10 s");
+  using vmesh::sim::fleet::Loss;
+  const std::map<std::string, Loss> losses = {{"none", Loss::kNone},
+                                              {"cabinet", Loss::kCabinet},
+                                              {"zone", Loss::kZone},
+                                              {"scattered", Loss::kScattered}};
+  std::string loss_name = "cabinet";
+  app.add_option("--loss", loss_name)->check(CLI::IsMember(losses));
+  app.add_flag("--repair", options.waits_for_repair, "Continue until the loss is repaired");
+  app.add_flag("--stand-ins", options.uses_stand_ins, "Model the nodes, and run no media");
   app.add_option("--seed", options.seed);
   app.add_option("--jobs", options.thread_count, "Threads")->check(CLI::Range(1, 1024));
   CLI11_PARSE(app, argument_count, argument_values);
+  options.loss = losses.at(loss_name);
   if (topology.channel_count == 0) {
     topology.channel_count = kChannelsPerCabinet * topology.cabinet_count;
   }
@@ -48,8 +60,9 @@ int run_command(int argument_count, char** argument_values) {
     fmt::print(stderr, "{:.1f} s simulated in {:.0f} s: {}\n", vmesh::to_seconds(time),
                vmesh::to_seconds(vmesh::MonotonicClock::now() - start_time), phase);
   };
-  fmt::print("{}\n", vmesh::sim::fleet::run_simulation(options).dump(1));
-  return 0;
+  const nlohmann::ordered_json report = vmesh::sim::fleet::run_simulation(options);
+  fmt::print("{}\n", report.dump(1));
+  return report["violations"].empty() ? 0 : 1;
 }
 
 }  // namespace

@@ -14,6 +14,10 @@ std::string format_channel_name(std::size_t channel_index) {
   return fmt::format("channel{}", channel_index + 1);
 }
 
+std::size_t parse_channel_index(const std::string& name) {
+  return std::stoul(name.substr(name.find_first_of("123456789"))) - 1;
+}
+
 std::string format_stream_key(std::size_t channel_index) {
   return "key-of-" + format_channel_name(channel_index);
 }
@@ -34,6 +38,10 @@ void Publisher::connect() {
   };
   connection_->handle_message = [this, attempt](std::uint8_t type, const std::string& body) {
     if (type == ingest::kReady) send_frames(attempt, ingest::decode_frame_index(body));
+    if (type != ingest::kAck) return;
+    session_.acknowledged_count = ingest::decode_frame_index(body);
+    session_.first_acknowledgement_time =
+        std::min(session_.first_acknowledgement_time, shard_.get_environment().get_time());
   };
   const std::size_t index = session_.channel_index;
   node_.send_ingest(connection_, ingest::kHello,
@@ -47,7 +55,7 @@ void Publisher::send_frames(std::uint64_t attempt, std::uint64_t frame_index) {
   const MonotonicTime send_time =
       session_.start_time + from_seconds(static_cast<double>(frame_index) / scenario.fps);
   environment.schedule(send_time - environment.get_time(), [=, this, &scenario] {
-    if (attempt != session_.attempt) return;
+    if (attempt != session_.attempt || shard_.is_lost()) return;
     node_.send_ingest(connection_, ingest::kFrame,
                       ingest::encode_frame_index(frame_index) +
                           fmt::format("{:.<{}}", attempt, scenario.frame_padding_bytes));

@@ -9,6 +9,7 @@
 namespace vmesh::sim::fleet {
 
 [[nodiscard]] std::string format_channel_name(std::size_t channel_index);
+[[nodiscard]] std::size_t parse_channel_index(const std::string& name);
 [[nodiscard]] std::string format_stream_key(std::size_t channel_index);
 
 // A broadcaster without a history. It runs in the shard of its node, and reconnects to that node.
@@ -18,6 +19,8 @@ class Publisher {
     std::size_t channel_index = 0;
     MonotonicTime start_time;  // The scheduled send time of frame 0.
     std::uint64_t attempt = 0;
+    std::uint64_t acknowledged_count = 0;
+    MonotonicTime first_acknowledgement_time = MonotonicTime::max();
   };
 
   // Connects to a random node of `shard`, not before session.start_time.

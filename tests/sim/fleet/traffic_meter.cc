@@ -31,6 +31,17 @@ Json summarize_values(const std::vector<double>& values) {
           {"max", round_to_tenths(std::ranges::max(values))}};
 }
 
+Json summarize_percentiles(std::vector<double> values) {
+  Json summary = {{"count", values.size()}};
+  if (values.empty()) return summary;
+  std::ranges::sort(values);
+  for (const auto& [name, percent] :
+       {std::pair{"p50", 50}, {"p90", 90}, {"p99", 99}, {"max", 100}}) {
+    summary[name] = std::round(1e3 * values[(values.size() * percent - 1) / 100]) / 1e3;
+  }
+  return summary;
+}
+
 TrafficMeter::TrafficMeter(const Fleet& fleet, std::vector<std::uint64_t> bitrates_bps)
     : fleet_(fleet),
       bitrates_bps_(std::move(bitrates_bps)),
@@ -47,6 +58,7 @@ void TrafficMeter::record_message(const Process& source, const Process& destinat
   ++sender.message_counts[destination.get_address()];
   ++sender.kind_counts[get_kind(message)];
   sender.byte_count += size;
+  if (message.control().has_report_response()) sender.directory_byte_count += size;
   if (!message.has_delivery() || &source == &destination) return;
   const pb::DeliveryMessage& body = message.delivery();
   History& history = histories_[source.get_address()];
@@ -77,6 +89,11 @@ std::vector<double> TrafficMeter::count_join_peers() const {
     counts.push_back(static_cast<double>(histories_[address].join_peers.size()));
   }
   return counts;
+}
+
+std::uint64_t TrafficMeter::count_directory_bytes() const {
+  return std::transform_reduce(senders_.begin(), senders_.end(), std::uint64_t{0}, std::plus(),
+                               std::mem_fn(&Sender::directory_byte_count));
 }
 
 std::size_t TrafficMeter::get_max_fan_in() const {

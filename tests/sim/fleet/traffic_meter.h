@@ -14,6 +14,9 @@ namespace vmesh::sim::fleet {
 // Returns {"mean", "max"} of `values`, which must not be empty.
 [[nodiscard]] nlohmann::ordered_json summarize_values(const std::vector<double>& values);
 
+// Returns {"count", "p50", "p90", "p99", "max"}, or only the count if that is 0.
+[[nodiscard]] nlohmann::ordered_json summarize_percentiles(std::vector<double> values);
+
 // Counts the peer messages of every process. Use it only while the fleet is not running.
 class TrafficMeter {
  public:
@@ -29,6 +32,8 @@ class TrafficMeter {
 
   // Returns the bits per second of the renditions that the node has pushed since the last reset.
   [[nodiscard]] double get_pushed_bps(Address address) const;
+  // Returns the bytes of all answers to reports since the last reset, which have the directory.
+  [[nodiscard]] std::uint64_t count_directory_bytes() const;
   // Each is since the start, per node: its peers in joins, and the most it has served for a
   // channel.
   [[nodiscard]] std::vector<double> count_join_peers() const;
@@ -38,6 +43,7 @@ class TrafficMeter {
   struct Sender {
     std::vector<std::uint32_t> message_counts;  // By the destination's address.
     std::uint64_t byte_count = 0;
+    std::uint64_t directory_byte_count = 0;           // Of its answers to reports.
     std::uint64_t remote_segment_count = 0;           // Sent to another cabinet for viewers.
     std::set<std::pair<Address, LogId>> pushed_logs;  // With their receivers.
     std::map<const google::protobuf::FieldDescriptor*, std::uint64_t> kind_counts;
