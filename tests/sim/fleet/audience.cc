@@ -38,10 +38,11 @@ Audience::Audience(Fleet& fleet, const Scenario& scenario, std::vector<std::uint
       channels_(scenario.topology.channel_count) {}
 
 void Audience::join_channel(Shard& entry, std::size_t channel_index, bool replaces_viewer) {
+  const bool was_stalled = channels_[channel_index].is_stalled;
   const auto handle_response = [=, this, &entry](const ViewerResponse& response) {
     Totals& totals = cabinets_[entry.get_index()].totals;
     if (response.status != 200) {
-      if (!channels_[channel_index].is_stalled) ++totals.refusal_count;
+      if (!was_stalled && !channels_[channel_index].is_stalled) ++totals.refusal_count;
       return entry.get_environment().schedule(
           std::max<Duration>(kRetryDelay, std::chrono::seconds(response.retry_after_s)),
           [=, this, &entry] { join_channel(entry, channel_index, replaces_viewer); });
@@ -190,6 +191,9 @@ std::vector<double> Audience::take_delays_s(std::size_t channel_index) {
 
 Audience::Totals Audience::take_totals() {
   Totals totals;
+  for (const Channel& channel : channels_) {
+    if (channel.is_stalled) totals.stalled_rejoin_count += channel.rejoin_count;
+  }
   for (std::size_t index = 0; index < cabinets_.size(); ++index) {
     if (fleet_.get_shards()[index]->is_lost()) continue;
     Cabinet& cabinet = cabinets_[index];
@@ -234,6 +238,7 @@ void Audience::fail_over_viewers(std::size_t cabinet_index, Shard& entry, Durati
   for (const Viewer& viewer : std::exchange(cabinets_[cabinet_index].viewers, {})) {
     viewer.follower->viewer_count = 0;
     const bool has_backup = viewer.backup != nullptr && !fleet_.is_lost(viewer.backup->get_id());
+    if (!has_backup) ++channels_[viewer.follower->channel_index].rejoin_count;
     Environment& environment =
         (has_backup ? fleet_.get_shard(viewer.backup->get_address()) : entry).get_environment();
     environment.schedule(environment.get_random().draw_duration(0s, max_delay), [=, this, &entry] {

@@ -22,6 +22,7 @@ class Audience {
     std::uint64_t stepped_down_viewer_count = 0;  // Their node withdraws their rendition.
     std::uint64_t follower_count = 0;
     std::uint64_t refusal_count = 0;
+    std::uint64_t stalled_rejoin_count = 0;  // These viewers lost both nodes, and may have to wait.
     // The longest wait of a follower for a segment since the last call, including a current wait.
     Duration max_wait{};
     // Of the first join that listed the whole ladder, by on-demand channel.
@@ -78,6 +79,7 @@ class Audience {
     std::mutex mutex;
     std::map<std::pair<std::size_t, Sequence>, std::uint64_t> segment_hashes;  // By rendition.
     std::map<std::size_t, Duration> max_delays;                                // Likewise.
+    std::uint64_t rejoin_count = 0;
     bool is_stalled = false;
     MonotonicTime wait_start_time;  // The end of its last stall.
   };

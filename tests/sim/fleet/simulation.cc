@@ -284,7 +284,8 @@ class Simulation {
     const double utilization = kMeanViewerMbps * static_cast<double>(viewer_count_) / capacity_mbps;
     const bool is_large = fleet_.get_cabinet_count() >= kMinLargeCabinetCount;
     check_promise(utilization >= (is_large ? kMaxUnrefusedUtilization : kMaxUnshedUtilization) ||
-                      (totals.viewer_count == viewer_count_ && totals.refusal_count == 0),
+                      (viewer_count_ - totals.viewer_count <= totals.stalled_rejoin_count &&
+                       totals.refusal_count == 0),
                   "P15", "viewer_count={}, refusal_count={}, expected {} viewers",
                   totals.viewer_count, totals.refusal_count, viewer_count_);
     check_promise(utilization >= kMaxUnshedUtilization || totals.stepped_down_viewer_count == 0,
