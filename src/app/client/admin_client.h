@@ -51,6 +51,8 @@ class AdminClient {
   [[nodiscard]] Json list_channels(const std::string& filter = {}) const;
   // Returns the one page of GET /v1/channels?`query`.
   [[nodiscard]] Json get_channel_page(const std::string& query) const;
+  // GET /v1/recorded-channels, from a controller with a complete list if one answers. Never throws.
+  [[nodiscard]] net::ClientResponse fetch_recorded_channels(const std::string& prefix) const;
   void delete_channel(const std::string& name) const;
   void end_broadcast(const std::string& name) const;
   void recover_channel(const std::string& name) const;
@@ -65,6 +67,9 @@ class AdminClient {
   [[nodiscard]] Json create_webhook(const std::string& url) const;
   [[nodiscard]] Json list_webhooks() const;
   [[nodiscard]] Json delete_webhook(const std::string& id) const;
+  // `resource` is "cues" or "metadata".
+  [[nodiscard]] Json submit_cue(const std::string& channel, const std::string& resource,
+                                const std::string& body) const;
   [[nodiscard]] Json revoke_viewers(const std::string& channel,
                                     const std::vector<std::string>& viewer_ids) const;
   // Returns {"nodes", "channels", "policy", "revoked_ids", "authorities"}.

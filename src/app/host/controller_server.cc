@@ -105,6 +105,8 @@ void ControllerServer::add_routes() {
   add_control_route("DELETE", "/v1/channels/*", Kind::kDeleteChannel, Access::kBackend);
   add_control_route("POST", "/v1/channels/*/recover", Kind::kRecoverChannel);
   add_control_route("POST", "/v1/channels/*/end", Kind::kEndBroadcast, Access::kBackend);
+  add_control_route("POST", "/v1/channels/*/cues", Kind::kAddCue, Access::kBackend);
+  add_control_route("POST", "/v1/channels/*/metadata", Kind::kAddMetadata, Access::kBackend);
   add_control_route("POST", "/v1/channels/*/rotate-key", Kind::kRotateKey, Access::kBackend);
   add_control_route("POST", "/v1/channels/*/revocations", Kind::kRevokeViewers, Access::kBackend);
   add_control_route("POST", "/v1/playback-keys", Kind::kCreatePlaybackKey, Access::kBackend);
@@ -115,6 +117,7 @@ void ControllerServer::add_routes() {
   add_control_route("GET", "/v1/webhooks", Kind::kListWebhooks, Access::kBackend);
   add_control_route("DELETE", "/v1/webhooks/*", Kind::kDeleteWebhook, Access::kBackend);
   add_control_route("GET", "/v1/cluster", Kind::kGetCluster);
+  add_control_route("GET", "/v1/recorded-channels", Kind::kListRecordedChannels, Access::kRecorder);
   add_control_route("GET", "/v1/primaries", Kind::kListPrimaries);
   add_control_route("POST", "/v1/lifecycle", Kind::kSetLifecycle);
   add_control_route("GET", "/v1/backup", Kind::kGetBackup);

@@ -11,6 +11,7 @@
 
 #include "core/error.h"
 #include "runtime/viewer.h"
+#include "runtime/viewer_order.h"
 
 namespace vmesh::http {
 
@@ -69,10 +70,12 @@ struct Resource {
   bool omits_parts = false;
   std::optional<RewindQuery> rewind;
   bool is_relative = false;
-  bool is_authorized = false;  // Not part of the target: ViewerAccess sets it.
-  bool is_playing = false;     // Like `secure`.
+  bool is_authorized = false;         // Not part of the target: ViewerAccess sets it.
+  bool is_playing = false;            // Like `secure`.
+  std::string_view recorder_token{};  // Of a catalog, a segment or an initialization segment.
   // Only the connection uses these.
   std::string_view admitting_node;
+  ViewerOrder order = kUnorderedViewer;
   std::string_view session;               // The path's component, with its prefix.
   std::optional<std::string_view> token;  // Of a join.
 };
