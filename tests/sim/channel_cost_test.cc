@@ -25,7 +25,7 @@ struct Parameters {
   bool reorders_packets = true;
   std::size_t cabinet_count = 12;
   std::size_t nodes_per_cabinet = 2;
-  // They are off air. Without them, the primaries share a node with a replica.
+  // They are off air. Without them, the primaries always share a node with a replica.
   std::size_t other_channel_count = 0;
 };
 
@@ -55,7 +55,9 @@ std::string get_body_name(const google::protobuf::Message& message) {
 class SteadyChannel {
  public:
   SteadyChannel(std::uint64_t seed, const Parameters& parameters)
-      : environment_(seed, TraceLevel::kOff), scenario_(create_scenario(parameters)) {
+      : environment_(seed, TraceLevel::kOff),
+        scenario_(create_scenario(parameters)),
+        is_on_demand_(parameters.is_on_demand) {
     auditor_.attach(cluster_, history_);
     for (const auto& [id, process] : cluster_.get_context().processes) {
       environment_.schedule(environment_.get_random().draw_duration(0s, 200ms),
@@ -110,7 +112,7 @@ class SteadyChannel {
       for (const Probe& probe : probes_) delay = std::max(delay, probe.get_segment_delay());
     }
     std::size_t move_count = 0;
-    for (LogNumber rendition = kSourceLog; rendition <= probes_.size(); ++rendition) {
+    for (LogNumber rendition = kSourceLog; rendition <= scenario_.renditions.size(); ++rendition) {
       move_count += auditor_.get_move_count({channel_id, rendition});
     }
     return {delay, move_count};
@@ -136,6 +138,7 @@ class SteadyChannel {
     broadcaster_.start_session();
     for (const Rendition& rendition : scenario_.renditions) {
       probes_.emplace_back(client_, RenditionKey{"live", rendition.name});
+      if (is_on_demand_) break;  // Its ladder stays idle.
     }
   }
 
@@ -184,6 +187,7 @@ class SteadyChannel {
 
   Environment environment_;
   Scenario scenario_;
+  bool is_on_demand_;
   Auditor auditor_;
   History history_{environment_, scenario_, auditor_};
   Cluster cluster_{environment_, scenario_, auditor_};
@@ -212,6 +216,8 @@ TEST(ChannelCostTest, OutageOf500MillisecondsMovesNoLeaseAtAnyPhase) {
   for (const Parameters& parameters :
        {Parameters{.fps = 10, .has_reference_network = true},
         Parameters{.fps = 2, .load = 0.032, .has_reference_network = true},
+        Parameters{.has_reference_network = true},
+        Parameters{.is_on_demand = true, .has_reference_network = true},
         Parameters{.fps = 10, .low_latency = true}}) {
     for (const auto& [delay, move_count] : sweep_phases(parameters, kTopLog, 12, 500ms)) {
       EXPECT_EQ(move_count, 0) << "fps=" << parameters.fps;
@@ -234,6 +240,19 @@ TEST(ChannelCostTest, SteadyChannelHasFewHeartbeatsStatusesAndTimeouts) {
   EXPECT_LT(rates["messages.peer_status"], 3.5);  // Six per segment.
   EXPECT_LT(rates["wakeups.timer"], 15);
   EXPECT_LT(rates["packets"], 150);
+}
+
+TEST(ChannelCostTest, ChunksShareTheSyncsOfFrames) {
+  Rates rates = SteadyChannel(1, {.cabinet_count = 6}).measure_cost();
+  // Three replicas sync 14 batches of frames, the last chunks and their commit records per segment.
+  EXPECT_LT(rates["wakeups.sync"], 3 * 18 / 2);
+  EXPECT_LT(rates["packets"], 135);
+}
+
+TEST(ChannelCostTest, IdleLadderHasFiveBatchesPerSegment) {
+  Rates rates = SteadyChannel(1, {.is_on_demand = true, .cabinet_count = 6}).measure_cost();
+  EXPECT_LT(rates["wakeups.sync"], 3 * 8 / 2);
+  EXPECT_LT(rates["packets"], 65);
 }
 
 TEST(ChannelMeasurement, DISABLED_PrintsCostByKind) {
@@ -319,6 +338,8 @@ TEST(ChannelMeasurement, DISABLED_PrintsFailoverDelayByPhase) {
   std::array runs = {
       std::async(std::launch::async, measure, "primary", Parameters{}, kTopLog),
       std::async(std::launch::async, measure, "primary, light", Parameters{.load = 0.032}, kTopLog),
+      std::async(std::launch::async, measure, "idle ladder", Parameters{.is_on_demand = true},
+                 kSourceLog),
       std::async(std::launch::async, measure, "ingest", Parameters{}, kFrameLog)};
   for (std::future<void>& run : runs) run.get();
 }

@@ -204,7 +204,10 @@ void Writer::send_batch() {
   const MonotonicTime now = context_.get_time();
   const bool is_reliable = needs_reliable_replies();
   const Duration slack = is_reliable ? Duration::zero() : get_slack();
-  const Duration reply_delay = is_reliable ? Duration::zero() : compute_reply_delay();
+  // The loss of one replica adds no syncs to the others.
+  const bool may_wait = commit_index_ != 0 &&
+                        has_quorum(get_membership(), std::bind_front(&Writer::is_healthy, this));
+  const Duration reply_delay = may_wait ? compute_reply_delay() : Duration::zero();
   const bool is_frame_log = log_id_.number == kFrameLog;
   // After the loss of both, a successor would wait for the repair of either other replica.
   const bool is_redundant =
@@ -225,7 +228,7 @@ void Writer::send_batch() {
     context_.send(node_id, std::move(message), Lane::kStream,
                   is_ahead ? Urgency::kAhead : Urgency::kAwaited);
     context_.get_liveness_sessions().handle_append(
-        node_id, is_reliable ? Duration::zero() : batch_frame_delay_);
+        node_id, may_wait ? batch_frame_delay_ : Duration::zero());
   }
   if (uncommitted_.empty()) progress_time_ = now;
   uncommitted_bytes_ += std::exchange(batch_bytes_, 0);
@@ -372,13 +375,13 @@ Duration Writer::get_renewal_age() const {
 }
 
 MonotonicTime Writer::get_silence_start_time() const {
-  MonotonicTime due_time = MonotonicTime::max();
-  for (const auto& [node_id, replica] : replicas_) {
-    due_time = std::min(due_time, context_.get_liveness_sessions().get_reply_due_time(node_id));
-  }
-  return replicas_.empty()
-             ? renewal_time_
-             : std::max(renewal_time_, due_time - context_.get_settings().heartbeat_interval);
+  const MonotonicTime now = context_.get_time();
+  const Duration overdue_duration =
+      get_quorum_delay(context_, get_membership(), [&](const Context&, const NodeId& node_id) {
+        return now - context_.get_liveness_sessions().get_reply_due_time(node_id);
+      });
+  return std::max(renewal_time_,
+                  now - overdue_duration - context_.get_settings().heartbeat_interval);
 }
 
 Duration Writer::get_silence() const {
@@ -508,22 +511,24 @@ Duration Writer::get_slack() const {
   return std::max(slack_.get_slack(sent, committed_state_, context_.get_time()), {});
 }
 
-bool Writer::needs_reliable_replies() const {
+bool Writer::is_healthy(const NodeId& node_id) const {
   const Settings& settings = context_.get_settings();
-  const auto is_unreliable = [&](const auto& entry) {
-    const auto& [node_id, replica] = entry;
-    const LinkEstimate link = context_.get_link(node_id);
-    const MonotonicTime silence_start_time = std::max(
-        replica.renewal_time,
-        context_.get_liveness_sessions().get_reply_due_time(node_id) - settings.heartbeat_interval);
-    return context_.get_time() - silence_start_time - link.processing_delay -
-                   get_congestion_allowance(link) >=
-               settings.lease_duration / 4 ||
-           replica.full || link.loss_ratio > kMaxUnrepairedLossRatio;
-  };
+  const Replica& replica = replicas_.at(node_id);
+  const LinkEstimate link = context_.get_link(node_id);
+  const MonotonicTime silence_start_time =
+      std::max(replica.renewal_time, context_.get_liveness_sessions().get_reply_due_time(node_id) -
+                                         settings.heartbeat_interval);
+  return context_.get_time() - silence_start_time - link.processing_delay -
+                 get_congestion_allowance(link) <
+             settings.lease_duration / 4 &&
+         !replica.full && link.loss_ratio <= kMaxUnrepairedLossRatio;
+}
+
+bool Writer::needs_reliable_replies() const {
   // With two replicas in one zone, every commit needs the third.
   return commit_index_ == 0 || !get_membership().same_zone_replicas().empty() ||
-         std::ranges::any_of(replicas_, is_unreliable);
+         !std::ranges::all_of(replicas_,
+                              [&](const auto& entry) { return is_healthy(entry.first); });
 }
 
 bool Writer::shares_failure_with_replica() const {

@@ -124,7 +124,9 @@ class Writer final : public LeaseHolder {
   void add_to_batch(pb::Record record, MonotonicTime deadline, MonotonicTime next_record_time);
   [[nodiscard]] Duration get_queue_onset_delay() const;
   [[nodiscard]] Duration get_slack() const;
-  // True unless every replica has recently answered, over a link with little loss.
+  // True if `node_id` has recently answered, over a link with little loss, and has space.
+  [[nodiscard]] bool is_healthy(const NodeId& node_id) const;
+  // True unless the loss of any one acknowledgement would delay no commit.
   [[nodiscard]] bool needs_reliable_replies() const;
   // True if one failure can take both this node and a replica.
   [[nodiscard]] bool shares_failure_with_replica() const;
