@@ -1,6 +1,7 @@
 #include "ingest/frame_buffer.h"
 
 #include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
 #include <cstdlib>
 
 #include "ingest/media_segmenter.h"
@@ -152,14 +153,13 @@ google::protobuf::RepeatedPtrField<pb::InputSignal> FrameBuffer::list_earlier_si
     if (!earlier.has_signals) continue;
     const std::int64_t age = time - earlier.position.frame_time();
     const pb::MediaFrame frame = parse_media_frame(earlier.payload);
-    for (auto signal = frame.signals().rbegin(); signal != frame.signals().rend(); ++signal) {
-      if (signal->has_id3_tag() && age > kMaxRepeatedTagAge) continue;
-      size += signal->ByteSizeLong();
+    for (const pb::InputSignal& signal : boost::adaptors::reverse(frame.signals())) {
+      if (signal.has_id3_tag() && age > kMaxRepeatedTagAge) continue;
+      size += signal.ByteSizeLong();
       if (size >= kMaxRepeatedSignalSize || signals.size() == kMaxRepeatedSignalCount) break;
       // An extreme offset wraps, and stays out of range.
-      (*signals.Add() = *signal)
-          .set_offset(
-              static_cast<std::int64_t>(static_cast<std::uint64_t>(signal->offset()) - age));
+      (*signals.Add() = signal)
+          .set_offset(static_cast<std::int64_t>(static_cast<std::uint64_t>(signal.offset()) - age));
     }
     if (signals.size() == kMaxRepeatedSignalCount) break;
   }

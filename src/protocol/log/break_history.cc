@@ -1,6 +1,7 @@
 #include "log/break_history.h"
 
 #include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "log/segment_history.h"
 
@@ -29,10 +30,10 @@ void trim_breaks(pb::LiveEdge& live_edge) {
   Sequence floor =
       live_edge.history().empty() ? window_start : Sequence{live_edge.history(0).sequence()};
   std::size_t byte_count = 0;
-  for (auto entry = breaks.rbegin(); entry != breaks.rend(); ++entry) {
-    byte_count += entry->ByteSizeLong();
-    if (byte_count > kMaxByteCount && entry->has_end_sequence())
-      floor = std::clamp<Sequence>(entry->end_sequence() + 1, floor, window_start);
+  for (const pb::AdBreak& entry : boost::adaptors::reverse(breaks)) {
+    byte_count += entry.ByteSizeLong();
+    if (byte_count > kMaxByteCount && entry.has_end_sequence())
+      floor = std::clamp<Sequence>(entry.end_sequence() + 1, floor, window_start);
   }
   if (byte_count > kMaxByteCount)
     trim_history(*live_edge.mutable_history(), kMaxHistoryDuration, floor);
