@@ -303,5 +303,16 @@ TEST_F(MediaResponderTest, AnswersHeldRequestWhenChannelIsDeleted) {
   EXPECT_EQ(network.get_playlist(kEdge).status, 404);
 }
 
+TEST_F(MediaResponderTest, PlaylistBringsItsLastSegmentOnceTheNodeHasIt) {
+  network.save_segments();
+  EXPECT_FALSE(network.get_playlist(kEdge).last_segment);
+  network.measure_delivery({kEdge});
+  const TimedResponse playlist = network.get_playlist(kEdge);
+  const TimedResponse segment = network.get_segment(kEdge, playlist.next_sequence - 1);
+  const ListedSegment listed = playlist.last_segment.value_or(ListedSegment());
+  EXPECT_EQ(listed.body, segment.body);
+  EXPECT_EQ(listed.etag, segment.etag);
+}
+
 }  // namespace
 }  // namespace vmesh::delivery

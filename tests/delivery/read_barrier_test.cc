@@ -232,6 +232,57 @@ TEST(ReadBarrierTest, RepeatsALostRoutineBarrierWithRedundancy) {
   EXPECT_LT(response.latency, 200ms);
 }
 
+TEST(ReadBarrierTest, SteadyFlowOfFirstPlaylistsNeedsNoRedundancy) {
+  TestNetwork network(4, 3);
+  network.measure_delivery({"c3-n2"});
+  std::vector<bool> are_routine;
+  network.filter = [&](const NodeId& source, const SendMessage& send) {
+    const pb::DeliveryMessage& body = send.message.delivery();
+    if (source == "c3-n2" && body.has_barrier_request()) {
+      are_routine.push_back(body.barrier_request().is_routine());
+    }
+    return true;
+  };
+  for (const Duration interval : {500ms, 100ms, 100ms, 100ms, 100ms, 100ms, 500ms}) {
+    network.run_for(interval);
+    EXPECT_EQ(network.get_playlist("c3-n2").status, 200);
+  }
+  EXPECT_THAT(are_routine, testing::ElementsAre(false, false, false, false, true, true, false));
+}
+
+TEST(ReadBarrierTest, JoinNeedsNoBarrierOnlyJustAfterOneOfARunningLadder) {
+  TestNetwork network(3, 1);
+  const auto save_ladder = [&] {
+    network.save_segments();
+    network.save_ladder({kSourceLog, kLogId.number + 1});
+    network.run_for(100ms);
+  };
+  int barrier_count = 0;
+  network.filter = [&](const NodeId& /*source*/, const SendMessage& send) {
+    barrier_count += static_cast<int>(send.message.delivery().has_barrier_request());
+    return true;
+  };
+  const auto count_join_barriers = [&](Duration confirmation_age) {
+    for (const NodeId& node_id : network.get_node_ids()) {
+      for (const char* name : {"source", "720p", "360p"}) network.get_playlist(node_id, {}, name);
+    }
+    network.run_for(confirmation_age);
+    barrier_count = 0;
+    EXPECT_EQ(network.join_channel("c0-n0").status, 200);
+    return barrier_count;
+  };
+  save_ladder();
+  count_join_barriers(0ms);
+  save_ladder();
+  EXPECT_EQ(count_join_barriers(0ms), 0);
+  EXPECT_GT(count_join_barriers(300ms), 0);
+  network.run_for(2s);
+  EXPECT_GT(count_join_barriers(0ms), 0) << "a segment is overdue";
+  network.live_edge.mutable_broadcast()->set_ended(true);
+  save_ladder();
+  EXPECT_GT(count_join_barriers(0ms), 0) << "the broadcast has ended";
+}
+
 TEST(ReadBarrierTest, RenditionsShareABarrier) {
   TestNetwork network(4, 3);
   network.save_segments();

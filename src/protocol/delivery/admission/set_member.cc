@@ -36,6 +36,10 @@ void SetMember::handle_request(const NodeId& source, const pb::ChannelConfig& co
   if (!reply.admitted() || request.variants_timeout_ms() == 0) {
     return send_admit_reply(context_, source, config.id(), std::move(reply));
   }
+  if (variant_reader_.has_current_variants(config)) {
+    *reply.mutable_variants() = variant_reader_.list_variants(config, request.is_rewind());
+    return send_admit_reply(context_, source, config.id(), std::move(reply));
+  }
   if (source != context_.get_node_id()) {
     pb::AdmitReply pending = reply;
     pending.set_admitted(false);

@@ -20,6 +20,9 @@ constexpr double kPeerBarriersPerSecond = 16;  // Likewise, for those of peers.
 // Routine polls arrive in batches, from several threads.
 constexpr Duration kGatherDelay = 2ms;
 constexpr Duration kGatherSlack = 1ms;
+// In a steady flow of barriers, the next one makes up for a lost one as soon as a repetition would.
+constexpr Duration kMaxSteadyInterval = 220ms;
+constexpr int kMinSteadyStartCount = 4;
 // A barrier is overdue after twice the mean duration, within these bounds.
 constexpr Duration kMinOverdueDelay = 100ms;
 constexpr Duration kMaxOverdueDelay = 1500ms;
@@ -106,6 +109,7 @@ void ReadBarrier::handle_reply(const NodeId& source, const pb::Message& message,
   const LogMask confirmed_mask =
       barrier->mask & (reply.from_origin() ? add_vote(*barrier, source, message, mask) : mask);
   if (confirmed_mask == 0) return;
+  confirmation_time_ = context_.get_time();
   for (const LogNumber number : LogNumbers(confirmed_mask)) {
     renditions_[number].confirmed_number = barrier->number;
     renditions_[number].confirmed_floor = barrier->retention_floors[number];
@@ -241,6 +245,9 @@ bool ReadBarrier::is_start_due(LogMask urgent_mask, LogMask early_mask) {
 }
 
 void ReadBarrier::start_barrier(LogMask mask, LogMask waiting_mask, bool is_overdue) {
+  const bool is_steady = context_.get_time() - start_time_ < kMaxSteadyInterval && !is_overdue;
+  steady_start_count_ = is_steady ? std::min(steady_start_count_ + 1, kMinSteadyStartCount) : 0;
+  is_routine_ |= steady_start_count_ == kMinSteadyStartCount;
   start_time_ = context_.get_time();
   if (is_overdue) {
     repeat_time_ = start_time_;

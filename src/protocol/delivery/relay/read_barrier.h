@@ -42,6 +42,8 @@ class ReadBarrier {
   [[nodiscard]] bool is_confirmed(LogNumber number, Ticket ticket) const {
     return ticket <= renditions_[number].confirmed_number;
   }
+  // When a barrier last confirmed any rendition. It proves nothing about a later request.
+  [[nodiscard]] MonotonicTime get_confirmation_time() const { return confirmation_time_; }
   // True while a ticket is pursued.
   [[nodiscard]] bool is_waiting(LogNumber number) const;
   // The node has dropped its live edge, so earlier barriers confirm nothing.
@@ -119,6 +121,8 @@ class ReadBarrier {
   MonotonicTime early_start_time_ = MonotonicTime::max();   // Of the early tickets since then.
   MonotonicTime early_reply_time_ = kDistantPast;  // Until which a source may defer its own.
   MonotonicTime start_time_ = kDistantPast;
+  MonotonicTime confirmation_time_ = kDistantPast;
+  int steady_start_count_ = 0;  // Successive barriers that closely followed another.
   MonotonicTime repeat_time_ = kDistantPast;
   Duration mean_duration_{};  // Of the barriers that were not early.
 };

@@ -59,6 +59,9 @@ class Stream {
   [[nodiscard]] bool is_confirmed(ReadBarrier::Ticket ticket) const {
     return barrier_.is_confirmed(log_id_.number, ticket);
   }
+  [[nodiscard]] MonotonicTime get_confirmation_time() const {
+    return barrier_.get_confirmation_time();
+  }
   [[nodiscard]] bool awaits_barrier() const { return barrier_.is_waiting(log_id_.number); }
   [[nodiscard]] Sequence get_confirmed_floor() const {
     return barrier_.get_confirmed_floor(log_id_.number);

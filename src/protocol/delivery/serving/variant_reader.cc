@@ -7,11 +7,15 @@
 #include "core/merge_archive.h"
 #include "core/merges.h"
 #include "core/rendition_names.h"
+#include "delivery/serving/playlist.h"
 #include "delivery/serving/rendition_return.h"
 #include "delivery/serving/variants.h"
 
 namespace vmesh::delivery {
 namespace {
+
+constexpr Duration kMaxConfirmationAge = 250ms;
+constexpr Duration kMaxSegmentAge = kTargetDuration + 100ms;
 
 // True if the rendition is idle, or will be unless its first session finds an audience.
 bool is_awaiting_viewers(const pb::ChannelConfig& config, LogNumber number,
@@ -33,6 +37,25 @@ void VariantReader::read_variants(const pb::ChannelConfig& config, bool is_rewin
       context_.get_timers(),
       [this, channel_id = config.id(), read] { finish_read(channel_id, read); });
   read->timer->schedule(deadline);
+}
+
+bool VariantReader::has_current_variants(const pb::ChannelConfig& config) {
+  const MonotonicTime now = context_.get_time();
+  const std::uint32_t broadcast_number = get_broadcast_number(config);
+  for (LogNumber number = kSourceLog; number < get_log_count(config); ++number) {
+    const Stream* stream = streams_.find_stream({config.id(), number});
+    if (stream == nullptr || !stream->needs_notices() ||
+        now - stream->get_confirmation_time() > kMaxConfirmationAge ||
+        now - stream->get_advance_time() > kMaxSegmentAge) {
+      return false;
+    }
+    const pb::LiveEdge& live_edge = get_live_edge(config, number);
+    if (live_edge.broadcast().ended() || live_edge.paused() ||
+        live_edge.broadcast().number() != broadcast_number) {
+      return false;
+    }
+  }
+  return true;
 }
 
 void VariantReader::handle_change(ChannelId channel_id) {

@@ -22,6 +22,9 @@ class VariantReader {
   // names of the same broadcast, and at `deadline` omits those that trail.
   void read_variants(const pb::ChannelConfig& config, bool is_rewind, MonotonicTime deadline,
                      Callback callback);
+  // True if a join needs no barrier: this node follows every rendition of a running broadcast, and
+  // has just reached the replicas. list_variants is then as current as a response in transit.
+  [[nodiscard]] bool has_current_variants(const pb::ChannelConfig& config);
   // A live edge or a ticket of the channel has changed.
   void handle_change(ChannelId channel_id);
 
