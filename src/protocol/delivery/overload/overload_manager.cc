@@ -167,7 +167,6 @@ pb::AdmitReply OverloadManager::admit_viewer(const pb::ChannelConfig& config,
                     is_carried || reserved_channels_.contains(config.id()))) {
     if (request.bound() == pb::AdmitRequest::BOUND_CAPACITY) refusal_times_.at(rank) = now;
     join_limiter_.record_refusal(now);
-    reply.set_spare_utilization(get_spare_utilization());
     return reply;
   }
   const std::size_t withdrawn_count = get_withdrawn_count(config);
