@@ -40,9 +40,10 @@ DeliverySet::DeliverySet(const Context& context, const pb::ChannelConfig& config
     }
     cabinets_.insert(position, {node.cabinet(), get_zone(node), node_ids.size(), {}});
   }
-  std::ranges::stable_partition(
-      std::span(cabinets_).first(region_cabinet_count_),
-      [&](const Cabinet& cabinet) { return has_replica(directory, config, cabinet.name); });
+  const auto region = std::span(cabinets_).first(region_cabinet_count_);
+  std::stable_partition(region.begin(), region.end(), [&](const Cabinet& cabinet) {
+    return has_replica(directory, config, cabinet.name);
+  });
 }
 
 std::size_t DeliverySet::get_cabinet_count() const {
