@@ -20,4 +20,4 @@ A standby with over twice the other's delay, plus 10 ms, ranks last in a takeove
 Two scripted tests show the order: a standby with 30 ms is passed over, and neither 30 against 20 ms nor 150 ms for 4 s changes it. **The goal, no second move with a tenth of the hosts at half speed, was not measured.**
 
 The rule sees a host that makes threads wait, as steal does. It does not see one that runs every instruction slowly, or a CPU quota that an idle standby does not reach.
-Replicas learn of a slow standby after 8 to 18 s. Placement, replicas and relays do not use the figure.
+Replicas learn of a slow standby after 8 to 18 s. Relays do not use the figure; [placement does](next-target.md#slow-hosts).

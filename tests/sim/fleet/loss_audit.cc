@@ -18,6 +18,7 @@ using Json = nlohmann::ordered_json;
 template <typename Map>
 Json summarize_mapped_values(const Map& map) {
   std::vector<double> values;
+  values.reserve(map.size());
   for (const auto& [key, value] : map) values.push_back(value);
   return summarize_percentiles(std::move(values));
 }

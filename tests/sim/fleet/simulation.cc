@@ -4,7 +4,6 @@
 #include <atomic>
 #include <cmath>
 #include <numeric>
-#include <ranges>
 
 #include "sim/fleet/audience.h"
 #include "sim/fleet/loss_audit.h"
@@ -192,11 +191,11 @@ class Simulation {
     fleet_.run_for(kSettlingDuration);
     meter_.reset();
     take_control_work();
-    const auto early_count = std::ssize(publishers_);
+    const std::size_t early_count = publishers_.size();
     start_publishers(/*are_late=*/true);
     std::vector<double> delays_s;
-    for (const Publisher& publisher : publishers_ | std::views::drop(early_count)) {
-      const Publisher::Session& session = publisher.get_session();
+    for (std::size_t index = early_count; index < publishers_.size(); ++index) {
+      const Publisher::Session& session = publishers_[index].get_session();
       delays_s.push_back(to_seconds(session.first_acknowledgement_time - session.start_time));
     }
     check_promise(std::ranges::all_of(delays_s, [](double delay_s) { return delay_s <= 1; }), "P13",
