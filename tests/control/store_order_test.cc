@@ -467,6 +467,32 @@ TEST_F(StoreOrderTest, ControllersRestoreDeletionsThatEveryRunningNodeMissed) {
   expect_key("kept", "first");
 }
 
+// The stale nodes reconnect while the controllers still have the recreated channel.
+TEST_F(StoreOrderTest, StaleNodesThatReturnAsTheStoreIsLostReviveNoChannelOrKey) {
+  for (const char* name : {"deleted", "recreated"}) create_channel(name);
+  create_stale_nodes();
+  for (const char* name : {"deleted", "recreated"}) delete_channel(name);
+  create_channel("recreated", "second");
+  cluster.run_for(2s);
+  isolate_nodes("-n1");
+  cluster.set_store(MemoryStore(++store_id));
+  cluster.run_for(10s);
+  execute_request({.kind = Kind::kAcceptStore});
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.get_stored_config("deleted").deleted());
+  const Directory& directory = cluster.get_node("c1-n2").context->get_directory();
+  EXPECT_EQ(directory.find_channel("deleted"), nullptr);
+  const pb::ChannelConfig stored = cluster.get_stored_config("recreated");
+  EXPECT_TRUE(stored.deleted() || stored.stream_key_hash() == hash_stream_key("second"));
+  if (const pb::ChannelConfig* config = directory.find_channel("recreated")) {
+    EXPECT_EQ(config->stream_key_hash(), hash_stream_key("second"));
+  }
+
+  reconnect_nodes();
+  expect_deleted("deleted");
+  expect_key("recreated", "second");
+}
+
 TEST_F(StoreOrderTest, TombstoneOfAnotherClusterDeletesNothing) {
   create_channel("final");
   const pb::ChannelConfig config = cluster.get_stored_config("final");

@@ -76,6 +76,17 @@ TEST_F(LoadTriggersTest, ProbesThreeOtherCabinetsOnlyWhileViewersHaveBytesInFlig
   EXPECT_EQ(count_last_probes(12), 0);
 }
 
+TEST_F(LoadTriggersTest, LowersTheJoinShareWhileSegmentsAreOverdue) {
+  for (const auto& [queue_delay, join_share] : {std::pair(0s, 0.8), {2s, 0.5}, {0s, 0.8}}) {
+    sample.viewer_queue_delay = queue_delay;
+    for (int index = 0; index < 20; ++index) {
+      context.set_time(context.get_time() + kSampleInterval);
+      manager.handle_resource_sample(sample);
+    }
+    EXPECT_EQ(manager.get_status().join_share, join_share) << queue_delay.count();
+  }
+}
+
 TEST_F(LoadTriggersTest, RestoresEgressWithinFifteenSecondsOfALongerRoute) {
   add_samples(8, 40e6);
   link.base_round_trip += 100ms;

@@ -299,8 +299,13 @@ TEST_F(SessionTest, ReplicaFinalizesSessionOfCrashedIngestNode) {
   EXPECT_EQ(get_first_segment(), "0,1,2,");
 }
 
-TEST_F(SessionTest, FrameDelayedPastLeaseExpiryDoesNotExtendSession) {
-  config.set_low_latency(true);  // The replicas then learn each commit within 50 ms.
+// The parameter is the channel's low_latency.
+class DelayedFrameTest : public SessionTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(LowLatency, DelayedFrameTest, testing::Bool());
+
+TEST_P(DelayedFrameTest, FrameDelayedPastLeaseExpiryDoesNotExtendSession) {
+  config.set_low_latency(GetParam());
   publish_config();
   publish_frames(3);
   std::vector<SendMessage> delayed_messages;
@@ -317,7 +322,8 @@ TEST_F(SessionTest, FrameDelayedPastLeaseExpiryDoesNotExtendSession) {
   advance_time(3s);
   EXPECT_TRUE(nodes["a"].segments.empty());
   advance_time(2s);
-  EXPECT_EQ(get_first_segment(), "0,1,2,3,");
+  // Frame 3 was not acknowledged, so a new epoch may have excluded it by then.
+  EXPECT_THAT(get_first_segment(), testing::MatchesRegex(GetParam() ? "0,1,2,3," : "0,1,2,(3,)?"));
 }
 
 TEST_F(SessionTest, ReplicaThatCatchesUpDoesNotEndResumableSession) {

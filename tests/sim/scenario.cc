@@ -99,6 +99,14 @@ Scenario draw_scenario(Random& random, Topology topology) {
   if (scenario.profile != Profile::kSmallDisks && tree_random.draw_bool(0.25)) {
     scenario.transcode_min_viewers = tree_random.draw_bool(0.3) ? 1 : RaidAudience::kMinViewerCount;
   }
+  // A raided channel has no probe of a transcoded rendition, so it is never the only channel.
+  if (scenario.transcode_min_viewers > 1 && scenario.topology.channel_count == 1) {
+    if (topology.channel_count == 0) {
+      scenario.topology.channel_count = 2;
+    } else {
+      scenario.transcode_min_viewers = 1;
+    }
+  }
   if (scenario.profile == Profile::kSmallDisks) configure_small_disks(random, scenario);
   return scenario;
 }

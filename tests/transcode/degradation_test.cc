@@ -37,12 +37,6 @@ class DegradationTest : public testing::Test, public ScriptedCluster {
     };
   }
 
-  // The leases then have their shortest duration.
-  void approach_segment_end() {
-    send_frames(9);
-    advance_time(50ms);
-  }
-
   void heal_links() {
     drop_filter = nullptr;
     loss_ratios.clear();
@@ -87,15 +81,28 @@ TEST_P(LossRateTest, WritersWithoutLagKeepTheirLeases) {
 
 INSTANTIATE_TEST_SUITE_P(Percentage, LossRateTest, testing::Values(20, 40, 60));
 
-TEST_F(DegradationTest, WritersMoveIfOnlySingleHeartbeatsAreAnswered) {
-  approach_segment_end();
+// The parameter is the number of frames that remain in the segment when the fault starts.
+class SegmentPhaseTest : public DegradationTest, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    DegradationTest::SetUp();
+    send_frames((3 * kFps - 1 - GetParam()) % (2 * kFps));
+  }
+
+  // A longer lease may delay a takeover by the rest of the segment, and by at most 1 s.
+  static int get_slack_frame_count() { return std::min(GetParam(), kFps); }
+};
+
+INSTANTIATE_TEST_SUITE_P(RemainingFrames, SegmentPhaseTest, testing::Values(0, 3, 9, 14, 19));
+
+TEST_P(SegmentPhaseTest, WritersMoveIfOnlySingleHeartbeatsAreAnswered) {
   std::map<std::pair<NodeId, NodeId>, int> heartbeat_counts;
   drop_filter = [&](const NodeId& source, const SendMessage& send) {
     if (source != "d" && source != "x") return false;
     if (!send.message.log().has_heartbeat()) return send.lane != Lane::kDatagram;
     return ++heartbeat_counts[{source, send.destination}] % 25 != 0;
   };
-  send_frames(9);
+  send_frames(9 + get_slack_frame_count());
   EXPECT_THAT(describe_last_reply(), HasSubstr("degraded link"));
   EXPECT_EQ(get_epoch_start().holder(), "y");
 }
@@ -115,21 +122,20 @@ TEST_F(DegradationTest, WritersWithStalledStreamsMoveWithoutLoss) {
   EXPECT_THAT(describe_last_reply(), HasSubstr("degraded link"));
 }
 
-TEST_F(DegradationTest, HeartbeatsFromGrowingQueueDoNotExtendLease) {
-  approach_segment_end();
+TEST_P(SegmentPhaseTest, HeartbeatsFromGrowingQueueDoNotExtendLease) {
   std::deque<SendMessage> queue;
   drop_filter = [&](const NodeId& source, const SendMessage& send) {
     if (source == "x" && send.message.log().has_heartbeat()) queue.push_back(send);
     return source == "x";
   };
   // One heartbeat interval leaves the queue in every 300 ms.
-  for (int index = 0; index < 3; ++index) {
-    send_frames(3);
-    for (int count = 0; count < 3; ++count, queue.pop_front()) {
+  for (int number = 1; number <= 10 + get_slack_frame_count(); ++number) {
+    send_frames(1);
+    for (int count = 0; number % 3 == 0 && count < 3 && !queue.empty(); ++count) {
       deliver_input(queue.front().destination, PeerMessage{"x", queue.front().message});
+      queue.pop_front();
     }
   }
-  send_frames(1);
   EXPECT_EQ(get_epoch_start().holder(), "y");
 }
 
@@ -205,13 +211,12 @@ TEST_F(DegradationTest, ReleaseIsRepeatedUntilEachReplicaConfirmsIt) {
   EXPECT_EQ(release_counts, (std::map<NodeId, int>{{"a", 6}, {"b", 6}, {"c", 6}}));
 }
 
-TEST_F(DegradationTest, HeartbeatsOfHolderThatHearsNoReplyDoNotExtendLease) {
-  approach_segment_end();
+TEST_P(SegmentPhaseTest, HeartbeatsOfHolderThatHearsNoReplyDoNotExtendLease) {
   drop_filter = [](const NodeId&, const SendMessage& send) {
     const auto& leases = send.message.log().heartbeat().leases();
     return send.destination == "x" || (!leases.empty() && leases[0].has_release());
   };
-  send_frames(9);
+  send_frames(9 + get_slack_frame_count());
   EXPECT_EQ(get_epoch_start().holder(), "y");
 }
 

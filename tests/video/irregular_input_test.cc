@@ -537,10 +537,20 @@ TEST_F(IrregularInputTest, AudioFormatThatChangesAtAnOverlappingSpliceChangesAtI
                  "surround.ts");
     Pipeline channel;
     channel.publish_session(demux_file("in.ts surround.ts"));
-    const Segments segments = channel.encode_rendition(kSource);
-    EXPECT_EQ(segments.size(), 2);
-    for (const Segment& segment : segments) EXPECT_EQ(segment.media.video_frame_count(), 30);
-    expect_playable(segments);
+    for (const auto& [parameters, filter] : {std::pair(kSource, "null"s), {kTranscoded, kFit}}) {
+      const Segments segments = channel.encode_rendition(parameters);
+      ASSERT_EQ(segments.size(), 2);
+      expect_playable(segments);
+      for (const auto& [index, name] : {std::pair(0, "in.ts"), {1, "surround.ts"}}) {
+        const Pictures actual = decode_pictures(write_segments({segments[index]}));
+        const Pictures expected = decode_pictures(name, filter);
+        ASSERT_EQ(actual.size(), 30);
+        // The overlap shifts the first times after the splice, so only the order is compared.
+        for (std::size_t number = 0; number < actual.size(); ++number) {
+          EXPECT_GE(compute_psnr(actual[number], expected.at(number)), kMinPsnr) << number;
+        }
+      }
+    }
   }
 }
 
