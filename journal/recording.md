@@ -48,6 +48,29 @@ For files, `flock` would let one paused recorder block the other for good. The t
 
 MinIO's 200 matters only if a user deletes an open recording. A store that ignores the headers would lose work silently, so the recorder tests it at its start.
 
+## Cost
+
+`tools/recording_benchmark.py`, with 12 full ladders for 30 s, and the recorder on one core of a busy machine, without steal time. The mesh was scaled down: 100 live ladders were not run.
+
+| Phase | Destination | Ladders recorded at once | Per core |
+| --- | --- | --- | --- |
+| Live | MinIO | 12 | 147 |
+| Catch-up | MinIO | 204, 250, 211 | 209, 259, 251 |
+| Catch-up | Files | 214, 318, 288 | 224, 338, 306 |
+
+The limit for S3 is about 740 ladders: each byte is decrypted (3.0 GB/s on that core) and hashed with SHA-256 (1.6 GB/s), and a ladder has 1.4 MB/s. That leaves out the kernel's copies, in and out.
+Catch-up is at a third of it, and the goal is 100, so nothing was profiled or tuned.
+In four simulated hours of two renditions, playlists and progress took 7.3, 7.5, 7.8 and 7.9 MB in each hour.
+
+## What the tests found
+
+| Finding | Cause |
+| --- | --- |
+| The simulator: after a new ladder, the previous broadcast left the catalog | I had assumed that an archive without replicas has no live edge. A retired one is served by its holders |
+| MinIO refused every write with `SignatureDoesNotMatch` | With `Expect:`, which removes that header, libcurl 7.88 makes a signature that does not verify |
+| The simulator, with cues: synthetic clips were too long, or empty | A first cue dates the segments by another clock, and left the one in progress without a time. Dates now also apply backwards |
+| One run in three could not move the destination back | A write in progress had created the missing root again. It now creates only what is below the root |
+
 ## Clips
 
 A clip's join resolves times to numbers, so its playlists are the same at every node, and in every rendition. A start that has expired is an error and not a shorter clip, since the missing seconds may be the goal.

@@ -93,6 +93,7 @@ def test_recording_is_whole_after_loss_of_recorder_storage_and_cabinet(
     destination.wait_for_segments(directory, 1)
 
     second.process.send_signal(signal.SIGSTOP)
+    request.addfinalizer(lambda: second.process.send_signal(signal.SIGCONT))
     with outage:
         wait_until(lambda: first.read_events("destination_failed"), "a failed write")
         first.kill_process()
@@ -138,6 +139,31 @@ def test_late_recorder_copies_playable_broadcasts(browser, cluster, clip_path, d
     ]
     url = destination.get_url(f"{second}/index.m3u8")
     assert play_recording(browser, cluster.vmesh, url) == [pytest.approx(10, abs=0.5), 1]
+
+
+def test_recording_with_gap_of_idle_rendition_plays(browser, cluster, clip_path, destination):
+    options = ["--record", "true", "--transcoding", "on_demand"]
+    channel = create_video_channel(cluster, options=options)
+    Recorder(cluster, destination.url)
+    frames = generate_frames(clip_path, 6)
+    publish_frames(cluster, channel, frames)
+    publisher = Publisher(channel, cluster.nodes[0], frames, session_id=2).start()
+    path = "final/72p.2/playlist.m3u8"
+    wait_until(lambda: fetch_definitive(cluster.nodes[0], path).status == 200, "the ladder")
+    publisher.join()
+    directory = end_broadcast(cluster, destination)
+
+    segments = destination.read_segments(directory, "72p")
+    gap_count = sum(body is None for _, body in segments)
+    assert [sequence for sequence, _ in segments] == list(range(6)) and 2 <= gap_count < 6
+    gap = dict(rendition="72p", first_sequence=0, segment_count=gap_count, cause="not_transcoded")
+    assert gap in destination.read_json(f"{directory}/recording.json")["gaps"]
+    indexes = [*range(60), *range(60)]
+    assert decode_recording(destination.get_url(f"{directory}/index.m3u8")) == indexes
+    url = destination.get_url(f"{directory}/72p/playlist.m3u8")
+    assert decode_recording(url) == indexes[gap_count * SEGMENT_FRAME_COUNT :]
+    url = destination.get_url(f"{directory}/index.m3u8")
+    assert play_recording(browser, cluster.vmesh, url)[0] == pytest.approx(12, abs=0.5)
 
 
 def test_recorder_role_reads_only_recorded_channels(cluster, clip_path, destination, tmp_path):

@@ -1,5 +1,6 @@
 #include "net/curl_client.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 

@@ -101,7 +101,7 @@ class RecorderTest : public testing::Test {
     return response;
   }
 
-  RecorderInput answer(StorageRequest request) {
+  RecorderInput answer(const StorageRequest& request) {
     if (request.key.ends_with(failing_suffix)) {
       return StorageResponse{request.request_id, StorageResponse::Status::kFailed, "failed"};
     }

@@ -81,8 +81,8 @@ void Recorders::handle_input(Host& host, const RecorderInput& input) {
 }
 
 Recorders::Responder Recorders::create_responder(Host& host, RecorderInput timeout_response) {
-  const Responder respond = [this, &host, run_number = host.run_number,
-                             is_answered = std::make_shared<bool>()](const RecorderInput& input) {
+  Responder respond = [this, &host, run_number = host.run_number,
+                       is_answered = std::make_shared<bool>()](const RecorderInput& input) {
     if (std::exchange(*is_answered, true) || host.run_number != run_number) return;
     const auto* list = std::get_if<AdminResponse>(&input);
     host.has_channel_list |= list != nullptr && list->json.ends_with(R"("is_complete":true})");

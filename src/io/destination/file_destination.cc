@@ -6,6 +6,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
+#include <cstdio>
 
 #include "core/digest.h"
 #include "security/secret.h"
@@ -31,6 +32,18 @@ StorageResponse read_object(const fs::path& path) {
   } catch (const storage::FileError& error) {
     if (error.get_code() != "file_not_found") throw;
     return {.status = Status::kNotFound};
+  }
+}
+
+// Never creates `root`, which may be a mount point that is missing for a while.
+void create_directories(fs::path root, const fs::path& relative_path) {
+  for (const fs::path& component : relative_path) {
+    if (::mkdir((root / component).c_str(), 0755) == 0) {
+      storage::File(root, O_RDONLY | O_DIRECTORY).sync();
+    } else if (errno != EEXIST) {
+      storage::throw_file_error("create directory", root / component, errno);
+    }
+    root /= component;
   }
 }
 
@@ -100,7 +113,7 @@ StorageResponse FileDestination::write_object(const StorageRequest& request) con
     const storage::File file(temporary.path, O_WRONLY | O_CREAT | O_EXCL);
     file.write_bytes({*request.body});
     file.sync();
-    storage::ensure_directory(path.parent_path());
+    create_directories(directory_, fs::path(request.key).parent_path());
     if (request.version.empty()) {
       has_written = ::link(temporary.path.c_str(), path.c_str()) == 0;
       if (const int error = errno; !has_written && !storage::find_file_status(path)) {
@@ -110,7 +123,10 @@ StorageResponse FileDestination::write_object(const StorageRequest& request) con
     } else {
       fence_writers(temporary.path);
       has_written = read_object(path).version == request.version;
-      if (has_written) storage::rename_file(temporary.path, path);
+      if (has_written && ::rename(temporary.path.c_str(), path.c_str()) != 0) {
+        if (errno != ENOENT) storage::throw_file_error("rename", temporary.path, errno);
+        has_written = false;  // Another writer has fenced this one.
+      }
     }
   }
   // After a conflict, the caller relies on the other writer's file.

@@ -4,7 +4,7 @@
 #include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "core/channel.h"
 #include "core/error.h"
@@ -69,7 +69,7 @@ BroadcastRecorder& ChannelRecorder::ensure_broadcast(const std::string& id) {
 
 std::string ChannelRecorder::format_known_sequences() const {
   std::string query;
-  for (const pb::Catalog::Broadcast& broadcast : std::views::reverse(catalog_.broadcasts())) {
+  for (const pb::Catalog::Broadcast& broadcast : boost::adaptors::reverse(catalog_.broadcasts())) {
     const auto recorder = broadcasts_.find({broadcast.id().size(), broadcast.id()});
     for (const pb::Catalog::Playlist& playlist : broadcast.playlists()) {
       if (query.size() > kMaxQuerySize) return query;

@@ -29,7 +29,7 @@ void FilePublisher::handle_conflict() {
       return finish_file(response);
     }
     if (std::exchange(versions_[file.path], response.version) == response.version) {
-      return std::exchange(callback_, nullptr)(false);  // The destination contradicts itself.
+      return std::exchange(callback_, nullptr)(false);  // Another write is in progress.
     }
     write_next_file();
   });

@@ -53,7 +53,7 @@ struct StorageResponse {
   enum class Status : std::uint8_t {
     kOk,
     kNotFound,
-    kConflict,  // The object has another version.
+    kConflict,  // The object has another version, or is about to get one.
     kFailed,    // A write may still take effect.
     kRefused,   // Likewise, but a repetition will fail too, until an operator acts.
   };

@@ -96,8 +96,10 @@ Job create_job(pb::Record record, pb::Checkpoint& checkpoint, LogNumber log_numb
   if (input.has_cues() && (job.input.ends_segment || job.input.part_index))
     job.pending.cues = list_segment_cues(input.cues());
   if (job.input.ends_segment && log_number == kSourceLog && !input.has_media() &&
-      !input.has_cues() && input.has_input() && input.next_frame_index() > 0) {
-    job.pending.cues.emplace().set_input_time_ms(
+      input.cues().segment_unix_time_ms() == 0 && input.has_input() &&
+      input.next_frame_index() > 0) {
+    if (!job.pending.cues) job.pending.cues.emplace();
+    job.pending.cues->set_input_time_ms(
         input.input().start_unix_time_ms() +
         static_cast<std::int64_t>(1000 * input.next_frame_index() / input.fps()) -
         job.pending.segment_duration_us.value_or(0) / 1000);

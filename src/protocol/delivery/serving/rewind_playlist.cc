@@ -129,15 +129,24 @@ std::vector<SegmentTime> list_segment_times(const pb::LiveEdge& live_edge) {
   const log::History history = create_full_history(live_edge);
   const std::vector<Entry> entries = list_entries(history);
   std::vector<SegmentTime> times;
-  Sequence sequence = live_edge.next_sequence() - entries.size();
-  for (const Entry& entry : entries) {
-    const bool has_date = log::has_date(*entry.span);
-    const std::int64_t start_us = entry.date_us + (has_date ? 0 : entry.span->input_time_us());
-    if (has_date || entry.span->input_time_us() != 0) {
-      times.push_back({sequence, start_us / 1000, (start_us + entry.duration_us) / 1000});
+  Sequence sequence = live_edge.next_sequence();
+  // As in HLS, a date also applies backwards, up to a discontinuity.
+  std::int64_t next_date_us = 0;
+  for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
+    --sequence;
+    if (log::has_date(*entry->span)) {
+      next_date_us = entry->date_us;
+    } else if (next_date_us != 0) {
+      const bool is_continued =
+          std::prev(entry)->discontinuity_sequence == entry->discontinuity_sequence;
+      next_date_us = is_continued ? next_date_us - entry->duration_us : 0;
     }
-    ++sequence;
+    if (next_date_us == 0 && entry->span->input_time_us() == 0) continue;
+    const std::int64_t start_us =
+        next_date_us != 0 ? next_date_us : entry->span->input_time_us() + entry->date_us;
+    times.push_back({sequence, start_us / 1000, (start_us + entry->duration_us) / 1000});
   }
+  std::ranges::reverse(times);
   return times;
 }
 
