@@ -4,12 +4,15 @@
 
 #include "core/channel.h"
 #include "sim/channel_lifecycle.h"
+#include "sim/clip_viewer.h"
 #include "sim/cpu_quota.h"
+#include "sim/cue_audit.h"
 #include "sim/encoder_overload.h"
 #include "sim/event_audit.h"
 #include "sim/fault_injector.h"
 #include "sim/maintenance.h"
 #include "sim/priority_audit.h"
+#include "sim/recorders.h"
 #include "sim/second_failure.h"
 #include "sim/shared_bottleneck.h"
 #include "sim/signed_playback.h"
@@ -47,6 +50,7 @@ class Simulation {
     switch (scenario_.profile) {
       case Profile::kShortOutages:
         run_short_outages();
+        events_.check_no_degradation();
         break;
       case Profile::kSingleFault:
         run_single_fault();
@@ -100,12 +104,15 @@ class Simulation {
         wait_for_full_service();
         break;
     }
+    if (scenario_.profile != Profile::kSmallDisks) events_.check_recovery();
     signed_playback_.check_refusals();
     workload_.finish_sessions();
+    cues_.check_confirmed_cues();
     workload_.fetch_retained_segments();
     workload_.fetch_interrupted_parts();
     workload_.check_merged_playlists();
     workload_.set_limits({});
+    recorders_.check_recordings();
     if (scenario_.profile == Profile::kChannelLifecycle) {
       lifecycle_.check_ended_playlists();
       lifecycle_.check_deletion();
@@ -145,6 +152,9 @@ class Simulation {
     events_.start_consumers();
     workload_.create_channels();
     signed_playback_.start_changes();
+    cues_.start_requests();
+    recorders_.start_recorders();
+    if (scenario_.has_recorders) clip_viewer_.start_requests();
     // Their faults also hit the first acquisition.
     if (scenario_.profile == Profile::kChaos || scenario_.profile == Profile::kChannelLifecycle ||
         scenario_.profile == Profile::kEncoderOverload)
@@ -456,6 +466,9 @@ class Simulation {
   Maintenance maintenance_{cluster_, workload_};
   SharedBottleneck bottleneck_{cluster_, workload_, faults_};
   SignedPlayback signed_playback_{cluster_, history_, workload_, Random(random_).draw_bits()};
+  CueAudit cues_{cluster_, history_, ~Random(random_).draw_bits()};
+  Recorders recorders_{cluster_, history_, workload_, Random(random_).draw_bits() + 1};
+  ClipViewer clip_viewer_{cluster_, history_, workload_, Random(random_).draw_bits() + 2};
   PriorityAudit priority_audit_{cluster_};
   EventAudit events_{cluster_, history_, ~Random(random_).draw_bits()};
 };
@@ -481,6 +494,12 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   scenario.has_signed_channels = seed % 3 == 0 && scenario.profile != Profile::kSmallDisks &&
                                  !options.runs_maintenance && !options.runs_cpu_quota &&
                                  scenario.profile != Profile::kSharedBottleneck;
+  // The others measure the traffic, or the space, of a fixed load.
+  scenario.has_cues = seed % 5 < 3 && scenario.profile != Profile::kSmallDisks &&
+                      !options.runs_cpu_quota && scenario.profile != Profile::kSharedBottleneck;
+  // Likewise. Half of these seeds have cues.
+  scenario.has_recorders = seed % 5 / 2 == 1 && scenario.profile != Profile::kSmallDisks &&
+                           !options.runs_cpu_quota && !options.runs_shared_bottleneck;
   scenario.signs_channels_later = seed % 2 == 0;
   scenario.loses_survivor = options.loses_survivor;
   environment.trace(TraceLevel::kEvents, "SCENARIO", "{}", format_scenario(scenario));

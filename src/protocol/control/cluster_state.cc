@@ -60,6 +60,7 @@ void ClusterState::update_model_node(const pb::NodeRecord& record) {
   const pb::NodeSummary& summary = monitor_.get_node_state(info.id()).summary;
   model_.set_node(info, health, is_leaving || summary.disk_unavailable(), summary.process_token(),
                   compute_disk_offer(info.id()));
+  model_.set_slow(info.id(), monitor_.get_node_state(info.id()).is_slow);
 }
 
 pb::DiskOffer ClusterState::compute_disk_offer(const NodeId& node_id) {
@@ -261,6 +262,7 @@ void ClusterState::write_tombstone(const pb::ChannelConfig& config, RepairStep s
 pb::DirectoryEntries ClusterState::create_entries(const pb::ChannelConfig& config) const {
   pb::DirectoryEntries entries;
   *entries.add_channels() = config;
+  entries.set_protocol_level(mirror_.get_protocol_level());
   for (const NodeId& node_id : get_role_nodes(config)) {
     if (const auto* node = mirror_.find_node(node_id)) *entries.add_nodes() = node->record.info();
   }
