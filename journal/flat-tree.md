@@ -30,11 +30,48 @@ The profile of the delivery thread is flat. It takes about 145 µs per wakeup wi
 | A playlist response brings its last segment to the viewer thread | A cold channel's segment requests each went to the core and back. The next reload reports their count |
 | Polls are batched every 200 ms instead of 125 | This wait does not grow with a queue, unlike the hop that it replaces |
 | `TCP_QUICKACK` is cleared before a playlist response | Linux stops delaying acknowledgements after a response that took over 40 ms, so it acknowledged each segment request separately |
-| A viewer thread with 512 connections reads its sockets every 6 ms | The core's responses still wake it at once |
 | A join takes no barrier at a node that follows the whole running ladder, and confirmed one in the last 250 ms | A join is no media playlist, so P8 does not apply. It equals a join that arrived a moment earlier. A routed join also saves its pending reply |
 | From the fifth barrier of a steady flow, none has duplicates | The next one confirms the tickets of a lost one. In a surge, first playlists had made every barrier five packets instead of two |
 
 **Costs.** A replica of a channel that is watched in 60 cabinets pushes it to 20 of them, where no node pushed to more than 8: 225 Mbit/s for the default ladder. Where no hop is saved, as among a few cabinets, a poll takes about 35 ms longer.
+
+## Measurements
+
+One machine, the reference network, 1/250 of the bitrate at 2 frames/s, and the viewers of `full_size`. Compilers at idle priority kept the load at 100 to 180. Rates are sums over the nodes for 14 s after the ramp.
+
+**120 nodes in 40 cabinets,** 24 channels and 1,800 Zipf viewers on 8 cores; three alternating runs:
+
+| | 6be06861 | With all changes |
+| --- | --- | --- |
+| Barrier requests/s | 694, 706, 697 | 391, 383, 375 |
+| Notices/s | 511, 499, 506 | 388, 376, 369 |
+| Peer packets/s, with those of the log | 7,114; 7,038; 7,255 | 5,585; 5,501; 5,567 |
+| Viewers' TCP packets/s | 11,727; 11,642; 11,775 | 10,897; 10,581; 10,631 |
+| Delivery threads: cores | 0.76, 0.73, 0.79 | 0.57, 0.53, 0.57 |
+| Their wakeups/s | 5,122; 5,651; 5,616 | 3,679; 3,856; 3,864 |
+| Viewer threads: cores | 0.24, 0.22, 0.25 | 0.23, 0.22, 0.24 |
+| Segment delay at the peak, ms: median | 152, 152, 160 | 134, 134, 135 |
+| Its p99 | 204, 184, 210 | 178, 203, 195 |
+| A join, median ms | 119, 112, 116 | 52, 42, 42 |
+| Startup p99, ms; viewers' links are clean | 374, 360, 360 | 319, 283, 313 |
+| A polled playlist, median ms | 97, 85, 92 | **126, 128, 126** |
+
+An earlier pair, without the last two changes and on a busier machine, had 717 and 425 barriers, 0.94 and 0.83 cores, and a segment delay p99 of 291 and **391** ms.
+The other changes were not measured one by one. **Delivery is a quarter to a third cheaper, not half.** What stands in the way is the viewer's own connection, now six packets and the segment's further ones per 2 s, and steering.
+
+| One run each | 6be06861 | After |
+| --- | --- | --- |
+| 48 nodes in 16 cabinets lose two cabinets in turn: worst failover delay, ms. Each run draws other roles | 875 | 425 |
+| `vmesh-fleet-sim`, 80 nodes in 20 cabinets with 266,000 viewers: fetched renditions per node, mean and maximum. A replica's own no longer count | 42.5, 68 | 30.3, 59 |
+| Its busiest node over the mean; viewers stepped down | 1.10; 272 | 1.11; 409 |
+| `subscription_cost`: packets/s per rendition. The first run missed deadlines | 3.15 | 3.09 |
+
+`node_share` gave no figure on 11 cores: its stand-ins were 97% busy, the rendition moved to the subject early, and the fault then stopped the subject.
+
+## Built and removed
+
+c4ebcd69 let a viewer thread with 512 connections read its sockets only every 6 ms. With 500 viewers on each of 12 nodes, the threads took 0.36, 0.41 and 0.41 cores with it, and 0.41, 0.42 and 0.45 without.
+That 8% cost 4 to 14 ms of the median segment delay, so it is gone. A fourth pair, with 0.40 each, ran while the disk filled up: one of its runs lacks the probes' records at the peak, and had 271 P6 reports, which were not examined.
 
 ## Rejected, by counting only
 

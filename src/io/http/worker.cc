@@ -41,10 +41,6 @@ constexpr Duration kMaxOrderedDelay = 300ms;  // Also of the requests of new con
 // A playing viewer that times out becomes a new connection, so new ones yield before that happens.
 constexpr Duration kMaxPlayingDelay = 150ms;
 constexpr double kLateJoinShare = 0.15;
-// A wakeup costs several times as much as a request. With this many connections, requests arrive
-// often enough to share one. See journal/flat-tree.md.
-constexpr std::uint64_t kMinCollectingConnectionCount = 512;
-constexpr Duration kCollectionInterval = 6ms;
 // After this wait, a client that has closed its side has given up.
 constexpr Duration kMaxAbandonedDelay = 1s;
 
@@ -117,9 +113,7 @@ void Worker::post_responses(std::vector<ViewerResponse> responses) {
   std::ranges::move(responses, std::back_inserter(responses_));
   if (is_first) post_time_ = MonotonicClock::now();
   lock.unlock();
-  if (!is_first) return;
-  wake_thread();
-  state_changed_.notify_one();
+  if (is_first) wake_thread();
 }
 
 void Worker::set_steering_snapshot(delivery::SteeringSnapshotPointer snapshot) {
@@ -180,20 +174,7 @@ void Worker::run_loop() {
          .join_share = are_requests_late ? kLateJoinShare : context_.shared->join_share.load(),
          .has_playing_work = has_grants || !playing_queue_.empty()});
     publish_load(wake_time);
-    collect_requests(wake_time);
   }
-}
-
-void Worker::collect_requests(MonotonicTime wake_time) {
-  if (context_.counters.connection_count < kMinCollectingConnectionCount ||
-      context_.scheduler.has_waiters() || get_wait_timeout_ms() == 0) {
-    return;
-  }
-  const MonotonicTime end_time =
-      std::min(wake_time + kCollectionInterval, context_.coalescer.get_next_deadline());
-  std::unique_lock lock(mutex_);
-  state_changed_.wait_for(lock, end_time - context_.now,
-                          [this] { return !responses_.empty() || stopping_; });
 }
 
 int Worker::get_wait_timeout_ms() const {

@@ -67,8 +67,6 @@ class Worker {
   using SlotKey = SlotMap<Slot>::Key;
 
   void run_loop();
-  // Lets the sockets' events accumulate for a few milliseconds, but no response of the core.
-  void collect_requests(MonotonicTime wake_time);
   [[nodiscard]] int get_wait_timeout_ms() const;
   [[nodiscard]] bool needs_ticks() const;
   [[nodiscard]] bool has_join_work() const;
