@@ -70,8 +70,8 @@ The other changes were not measured one by one. **Delivery is a quarter to a thi
 
 ## Built and removed
 
-c4ebcd69 let a viewer thread with 512 connections read its sockets only every 6 ms. With 500 viewers on each of 12 nodes, the threads took 0.36, 0.41 and 0.41 cores with it, and 0.41, 0.42 and 0.45 without.
-That 8% cost 4 to 14 ms of the median segment delay, so it is gone. A fourth pair, with 0.40 each, ran while the disk filled up: one of its runs lacks the probes' records at the peak, and had 271 P6 reports, which were not examined.
+c4ebcd69 let a viewer thread with 512 connections read its sockets only every 6 ms. With 500 viewers on each of 12 nodes, the threads took 0.36, 0.41, 0.41 and 0.40 cores with it, and 0.41, 0.42, 0.45 and 0.38 without.
+That is 5%, within the noise, and the median segment delay was 6 ms longer on average, so it is gone. A fifth pair, with 0.40 each, ran while the disk filled up: one of its runs lacks the probes' records at the peak, and had 271 P6 reports, which were not examined.
 
 ## Rejected, by counting only
 
