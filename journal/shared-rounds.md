@@ -61,8 +61,8 @@ Another program saturated the disk during the second pair of the default ladder.
 | Simulated segment delay with the viewer's link: median; p99; p99.9 | 177; 200; 234 | **186; 204**; 223 |
 | Simulated failover over 300 phases, p90; p99: a primary | 821; 892 | **829; 903** |
 | An ingest node | 795; 890 | 795; 896 |
-| `reference_network_small` with timer encoders: segment delay p99 | 193, 135, 141 | 145, 159 |
-| Its failover p99 | 806, 781, 817 | 778, 771 |
+| `reference_network_small` with timer encoders: segment delay p99 | 193, 135, 141 | 145, 159, 150 |
+| Its failover p99 | 806, 781, 817 | 778, 771, 807 |
 
 The median rises because the cheap renditions wait for the costliest one. A standby fetches one chunk's frames more, since replicas learn a chunk's commit later.
 The commit and lease rules did not change, so the model did not: a held acknowledgement is a delayed message.
