@@ -63,6 +63,7 @@ Another program saturated the disk during the second pair of the default ladder.
 | An ingest node | 795; 890 | 795; 896 |
 | `reference_network_small` with timer encoders: segment delay p99 | 193, 135, 141 | 145, 159, 150 |
 | Its failover p99 | 806, 781, 817 | 778, 771, 807 |
+| `failover_worst_phase` with timer encoders, one run: failover p99; segment delay p99 | 848; 79 | **868; 100** |
 
 The median rises because the cheap renditions wait for the costliest one. A standby fetches one chunk's frames more, since replicas learn a chunk's commit later.
 The commit and lease rules did not change, so the model did not: a held acknowledgement is a delayed message.
