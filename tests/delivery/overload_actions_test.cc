@@ -188,6 +188,19 @@ TEST_F(OverloadActionsTest, ShedsNothingForBurstsOrForAQueueWithoutViewers) {
   EXPECT_EQ(manager.get_status().level, 0);
 }
 
+TEST_F(OverloadActionsTest, RefusesJoinsAtANodeWithFewViewersWhileTheFleetRefusesMany) {
+  sample.viewer_connection_count = 10;
+  request_wait = 150ms;
+  manager.record_refusals(3, /*is_secure=*/false);
+  run_for(3s);
+  EXPECT_TRUE(admit_join(normal));
+  manager.record_refusals(20, /*is_secure=*/false);
+  run_for(10s);
+  EXPECT_FALSE(admit_join(normal));
+  run_for(20s);
+  EXPECT_TRUE(admit_join(normal));
+}
+
 TEST_F(OverloadActionsTest, RefusesJoinsOnceEveryBurstKeepsPlayingViewersWaiting) {
   const auto run_segment = [&](Duration burst_wait) {
     sample.response_waits.add_wait(burst_wait);

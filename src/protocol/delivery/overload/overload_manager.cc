@@ -59,6 +59,11 @@ constexpr double kMinRetryRate = 2;
 constexpr Duration kBusySteeringInterval = 30s;
 // With less of each, a queue has another cause than this node's viewers and relaying.
 constexpr std::uint64_t kMinConnectionCount = 24;
+// Unless the fleet refuses the joins that enter here. Otherwise the nodes with the fewest viewers
+// would keep admitting them.
+constexpr double kMinRefusalCount = 12;
+constexpr double kMinLastingRefusalCount = 2;
+constexpr Duration kRefusalTimeConstant = 10s;
 constexpr std::size_t kMinStreamCount = 128;
 constexpr std::size_t kMinSaturatedStreamCount = 16;
 constexpr double kMinReceivedBps = 40e6;
@@ -130,6 +135,9 @@ void OverloadManager::handle_resource_sample(const ResourceSample& sample,
   const double decay = std::exp(-to_seconds(interval) / to_seconds(kMeasurementDelay));
   new_viewer_count_ *= decay;
   new_stream_count_ *= decay;
+  has_waiting_viewers_ =
+      refusal_count_ >= (has_waiting_viewers_ ? kMinLastingRefusalCount : kMinRefusalCount);
+  refusal_count_ *= std::exp(-to_seconds(interval) / to_seconds(kRefusalTimeConstant));
   viewer_connection_count_ = sample.viewer_connection_count;
   stream_count_ = stream_count;
   std::erase_if(reserved_channels_,
@@ -261,6 +269,7 @@ bool OverloadManager::may_delay_refusals() const {
 
 void OverloadManager::record_refusals(std::uint32_t count, bool is_secure) {
   if (count == 0) return;
+  refusal_count_ += count;
   shed_counts_.at(static_cast<std::size_t>(Action::kJoin)) += count;
   // Threads that keep waiting have no more CPU time than they get.
   const double cores = has_queue()
@@ -332,7 +341,8 @@ void OverloadManager::fill_report(pb::NodeReport& report) const {
 
 bool OverloadManager::has_load() const {
   return viewer_connection_count_ >= kMinConnectionCount || stream_count_ >= kMinStreamCount ||
-         triggers_.get_received_bps() >= kMinReceivedBps || connection_limiter_.is_limiting();
+         triggers_.get_received_bps() >= kMinReceivedBps || connection_limiter_.is_limiting() ||
+         has_waiting_viewers_;
 }
 
 double OverloadManager::get_queue_pressure() const {

@@ -188,6 +188,8 @@ class OverloadManager {
   // What the admitted viewers may reach at their lowest renditions.
   double full_utilization_ = 0;
   double full_queue_pressure_ = 0;
+  double refusal_count_ = 0;  // Of the joins that entered here. It decays.
+  bool has_waiting_viewers_ = false;
   double held_delay_ratio_ = 1;  // See JoinRateLimiter::add_sample.
   std::uint64_t admission_total_ = 0;
   // These decay until the triggers show their load.
