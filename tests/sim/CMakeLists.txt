@@ -15,7 +15,7 @@ add_executable(sim_test fleet/simulation_test.cc)
 # Only the fleet simulator has threads. ThreadSanitizer can find nothing in the other one.
 if(NOT VMESH_SANITIZE STREQUAL thread)
   target_sources(sim_test PRIVATE channel_cost_test.cc channel_lifecycle_test.cc merge_seed_test.cc
-                                  simulation_test.cc)
+                                  simulation_test.cc slow_host_test.cc)
 endif()
 target_link_libraries(sim_test simulator_library GTest::gmock_main)
 # These take longest, so CTest starts them first.

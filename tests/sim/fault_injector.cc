@@ -170,6 +170,15 @@ void FaultInjector::degrade_link(const Target& target, Duration duration, bool s
   add_partition(description, std::move(partition), duration);
 }
 
+void FaultInjector::slow_down_host(NodeHost& node, Duration queue_delay, Duration duration) {
+  add_partition(fmt::format("queue of {} ms at {}", queue_delay / 1ms, node.get_id()),
+                {.inside = {node.get_address()},
+                 .blocks_clients = false,
+                 .loss_probability = 0,
+                 .queue_delay = queue_delay},
+                duration);
+}
+
 void FaultInjector::stop_controller(Duration duration) {
   ControllerHost* controller = random_.draw_element(cluster_.get_cabinets()).controller;
   cut_power({controller->get_id(), {}, {controller}}, duration);

@@ -41,6 +41,8 @@ class FaultInjector {
   // Drops 5% to 60% of the peer packets of `target`, or limits the rate of its streams, in
   // one direction or both.
   void degrade_link(const Target& target, Duration duration, bool spares_store = false);
+  // Delays each peer packet to and from `node` by `queue_delay`.
+  void slow_down_host(NodeHost& node, Duration queue_delay, Duration duration);
   void erase_disk(NodeHost& node, Duration downtime);
   void replace_image(NodeHost& node, DiskImage image, Duration downtime);
   // Calls `inject` after `delay`, unless heal_all precedes that.

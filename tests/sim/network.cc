@@ -54,6 +54,7 @@ void Network::send_link_packet(Address source, Address destination, std::size_t 
     queue_delay += from_seconds(static_cast<double>(size + kPacketOverhead) / rate);
     path.drain_time = now + queue_delay;
   }
+  queue_delay += get_maximum(source, destination, &Partition::queue_delay);
   if (draw_uplink_loss(path) || draw_loss(source, destination)) return;
   path.arrival_time = std::max(now + queue_delay + draw_delay(),
                                scenario_.reorders_packets ? now : path.arrival_time);

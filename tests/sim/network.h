@@ -27,6 +27,7 @@ struct Partition {
   bool blocks_clients = true;
   double loss_probability = 1;  // Of each packet.
   double bytes_per_second = 0;  // If set, limits each path between two peers, after a queue.
+  Duration queue_delay{};       // A standing queue, which each packet between two peers waits in.
 };
 
 // Applies to whole peer messages, which then bypass their link. A delayed message is reordered.

@@ -63,6 +63,7 @@ struct Scenario {
   bool has_cues = false;
   bool has_signed_channels = false;
   bool has_recorders = false;
+  bool has_slow_host = false;         // Before and during the faults of Profile::kChaos.
   bool signs_channels_later = false;  // They are public at first.
   double node_cores = 4;
   // If not 0, the last channel is transcoded on demand, from this many viewers.

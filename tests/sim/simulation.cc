@@ -64,6 +64,7 @@ class Simulation {
       case Profile::kDoubleDiskLoss:
         return run_double_disk_loss();
       case Profile::kChaos:
+        if (scenario_.has_slow_host) run_slow_host();
         run_chaos();
         break;
       case Profile::kSmallDisks:
@@ -326,6 +327,16 @@ class Simulation {
     workload_.set_limits(LivenessLimits());
   }
 
+  // Returns shortly before the evacuation starts, so that the faults that follow overlap it.
+  void run_slow_host() {
+    Random& random = environment_.get_random();
+    environment_.run_for(2s);  // The links measure their round trips without the queue.
+    const auto& replicas = cluster_.get_channels().begin()->second.membership().replicas();
+    faults_.slow_down_host(cluster_.get_node(random.draw_element(replicas)),
+                           random.draw_duration(200ms, 1500ms), FaultInjector::kPermanent);
+    environment_.run_for(random.draw_duration(26s, 33s));
+  }
+
   void run_chaos() {
     const MonotonicTime end_time = environment_.get_time() + random_.draw_duration(8s, 30s);
     const Duration max_gap = random_.draw_element({700ms, 2000ms, 5000ms});
@@ -500,6 +511,7 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   // Likewise. Half of these seeds have cues.
   scenario.has_recorders = seed % 5 / 2 == 1 && scenario.profile != Profile::kSmallDisks &&
                            !options.runs_cpu_quota && !options.runs_shared_bottleneck;
+  scenario.has_slow_host = seed % 7 == 3;
   scenario.signs_channels_later = seed % 2 == 0;
   scenario.loses_survivor = options.loses_survivor;
   environment.trace(TraceLevel::kEvents, "SCENARIO", "{}", format_scenario(scenario));

@@ -9,6 +9,7 @@
 #include "control/upgrade.h"
 #include "core/channel.h"
 #include "core/write_stamp.h"
+#include "runtime/congestion.h"
 #include "runtime/policy_store.h"
 
 namespace vmesh::control {
@@ -183,6 +184,7 @@ void Agent::handle_tick() {
                                 kFirstSearchSize << (failover_count_ - kSearchFailoverCount));
     }
   }
+  queue_delay_.add_sample(context_.get_link(context_.get_node_id()).congestion_delay, now);
   if (now >= next_report_time_) send_report();
   if (failover_count_ == 0 && probe_throttle_.try_acquire(now, kProbeInterval)) {
     controllers_.send_to_preferred(create_probe());
@@ -220,7 +222,9 @@ pb::Message Agent::create_report_message(Revision revision) const {
   *request->mutable_report()->mutable_replaced_store_ids() = get_replaced_store_ids();
   request->mutable_report()->set_registered(is_registered());
   request->mutable_report()->set_protocol_level(context_.get_directory().get_protocol_level());
-  request->mutable_report()->set_host_delay_ms(context_.get_host_delay() / 1ms);
+  const Duration harmful_queue_delay = queue_delay_.get_delay() - kHarmlessCongestionDelay;
+  request->mutable_report()->set_host_delay_ms(
+      std::max(context_.get_host_delay(), harmful_queue_delay) / 1ms);
   request->set_revision(revision);
   if (!is_registered()) {
     for (const pb::NodeInfo& controller : context_.get_settings().controllers) {

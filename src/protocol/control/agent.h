@@ -15,6 +15,7 @@
 #include "control/store.h"
 #include "runtime/channel_resolver.h"
 #include "runtime/context.h"
+#include "runtime/host_delay.h"
 #include "runtime/inputs.h"
 
 namespace vmesh::control {
@@ -81,6 +82,7 @@ class Agent : public ChannelResolver {
   ChannelLookup lookup_;
   DirectoryUploader uploader_;
   DirectorySaver saver_;
+  HostDelay queue_delay_;  // Of LinkEstimate::congestion_delay.
   std::map<ChannelId, Creation> creations_;
 
   StoreEra era_ = 0;       // The store of this era has every entry of the directory.

@@ -57,10 +57,11 @@ void ClusterState::update_model_node(const pb::NodeRecord& record) {
     health = info.suppressed() ? NodeHealth::kSuppressed : NodeHealth::kHealthy;
   }
   const bool is_leaving = info.lifecycle() >= pb::LIFECYCLE_REMOVING;  // It gets no replica.
-  const pb::NodeSummary& summary = monitor_.get_node_state(info.id()).summary;
+  const FleetMonitor::NodeState& state = monitor_.get_node_state(info.id());
+  const pb::NodeSummary& summary = state.summary;
   model_.set_node(info, health, is_leaving || summary.disk_unavailable(), summary.process_token(),
                   compute_disk_offer(info.id()));
-  model_.set_slow(info.id(), monitor_.get_node_state(info.id()).is_slow);
+  model_.set_slow(info.id(), state.is_slow, state.needs_evacuation);
 }
 
 pb::DiskOffer ClusterState::compute_disk_offer(const NodeId& node_id) {

@@ -1,6 +1,7 @@
 #include "control/fleet_monitor.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <string_view>
 #include <tuple>
@@ -26,6 +27,14 @@ constexpr Duration kTakeoverDelay = 2s;
 // A controller on a lossy link is heard now and then. It must not keep the others from repairing.
 constexpr Duration kFlapTimeout = 10s;
 constexpr Duration kMinHeardDuration = 3s;
+// At most one node in this many, or a single one, is evacuated within rebalance_delay.
+constexpr std::ptrdiff_t kNodesPerEvacuation = 5;
+// An excess is a delay above this multiple of the highest among the other nodes, plus this margin.
+constexpr int kExcessFactor = 4;
+constexpr Duration kExcessMargin = 100ms;
+constexpr Duration kMinExcessDuration = 20s;
+// A node behind a long queue misses reports. That does not end its excess.
+constexpr Duration kExcessReportTimeout = 10s;
 
 auto get_disk_state(const pb::NodeSummary& summary) {
   return std::tuple(summary.disk_unavailable(), summary.disk_offer().spare_bytes(),
@@ -207,11 +216,35 @@ void FleetMonitor::update_slow_nodes() {
     if (state.is_heard) delays.emplace_back(get_delay(state));
   }
   if (delays.empty()) return;
-  const auto median = delays.begin() + std::ssize(delays) / 2;
-  std::ranges::nth_element(delays, median);
+  std::ranges::sort(delays);
+  const Duration median = delays[delays.size() / 2];
+  const auto max_count = std::max<std::ptrdiff_t>(1, std::ssize(delays) / kNodesPerEvacuation);
+  const Duration reference =
+      delays[std::max<std::ptrdiff_t>(0, std::ssize(delays) - 1 - max_count)];
+  const MonotonicTime now = context_.get_time();
+  const auto was_evacuated = [&](const NodeState& state) {
+    return state.needs_evacuation ||
+           now - state.evacuation_time < context_.get_settings().rebalance_delay;
+  };
+  auto count = std::ranges::count_if(nodes_ | std::views::values, was_evacuated);
   for (auto& [node_id, state] : nodes_) {
-    const bool is_slow = is_slower_host(get_delay(state), *median);
-    if (std::exchange(state.is_slow, is_slow) != is_slow) changed_ids_.insert(node_id);
+    const std::pair previous(state.is_slow, state.needs_evacuation);
+    if (get_delay(state) <= kExcessFactor * reference + kExcessMargin ||
+        now - state.report_time >= kExcessReportTimeout) {
+      state.excess_start_time.reset();
+    } else if (!state.excess_start_time) {
+      state.excess_start_time = now;
+    }
+    const bool is_counted = was_evacuated(state);
+    state.needs_evacuation = now - state.excess_start_time.value_or(now) >= kMinExcessDuration &&
+                             (is_counted || count < max_count);
+    if (state.needs_evacuation) {
+      state.evacuation_time = now;
+      if (!is_counted) ++count;
+    }
+    // A node may recover only because its roles have left, so they must not return at once.
+    state.is_slow = is_slower_host(get_delay(state), median) || was_evacuated(state);
+    if (previous != std::pair(state.is_slow, state.needs_evacuation)) changed_ids_.insert(node_id);
   }
 }
 

@@ -26,8 +26,14 @@ class FleetMonitor {
     MonotonicTime direct_report_time = kDistantPast;  // Of a report to this controller.
     std::optional<MonotonicTime> disk_failure_time;
     bool is_announced = false;  // This controller's summaries have had its last direct report.
-    bool is_slow = false;       // Its host's delay far exceeds the median of the heard nodes.
-    bool is_heard = false;      // As of the last update_node or expire_reports.
+    // Its host's delay far exceeds the median of the heard nodes, or it has needed evacuation
+    // within rebalance_delay.
+    bool is_slow = false;
+    // Since then its host's delay has been harmful, and far above that of four fifths of the nodes.
+    std::optional<MonotonicTime> excess_start_time;
+    bool needs_evacuation = false;                 // That excess has lasted.
+    MonotonicTime evacuation_time = kDistantPast;  // When needs_evacuation last held.
+    bool is_heard = false;                         // As of the last update_node or expire_reports.
   };
 
   FleetMonitor(ControllerContext& context, const StoreMirror& mirror);
@@ -43,7 +49,7 @@ class FleetMonitor {
   void handle_registration(const NodeId& node_id);
 
   // Returns the nodes that have appeared, fallen silent, restarted or reported another disk state,
-  // and those whose is_slow has changed.
+  // and those whose is_slow or needs_evacuation has changed.
   [[nodiscard]] std::set<NodeId> take_changed_nodes();
 
   [[nodiscard]] const NodeState& get_node_state(const NodeId& node_id) const;

@@ -77,8 +77,9 @@ class LoadModel {
     std::int64_t uplink_budget_bps = 0;  // 0 if the uplink is unknown.
     NodeHealth health = NodeHealth::kSilent;
     bool disk_unavailable = false;
-    bool is_draining = false;  // An operator has drained it, or is removing it.
-    bool is_slow = false;      // It keeps its roles, and gets one only if no other has the room.
+    bool is_draining = false;       // An operator has drained it, or is removing it.
+    bool is_slow = false;           // It gets a new role only if no other has the room.
+    bool needs_evacuation = false;  // It also loses its roles. Implies is_slow.
     std::uint64_t process_token = 0;
     std::uint64_t default_retention_ms = 0;  // 0 until the node has registered with one.
     bool is_removed = false;
@@ -113,8 +114,10 @@ class LoadModel {
 
   void set_node(const pb::NodeInfo& info, NodeHealth health, bool disk_unavailable,
                 std::uint64_t process_token = 0, const pb::DiskOffer& disk_offer = {});
-  void set_slow(const NodeId& node_id, bool is_slow) {
-    nodes_[node_indexes_.at(node_id)].is_slow = is_slow;
+  void set_slow(const NodeId& node_id, bool is_slow, bool needs_evacuation = false) {
+    Node& node = nodes_[node_indexes_.at(node_id)];
+    node.is_slow = is_slow;
+    node.needs_evacuation = needs_evacuation;
   }
   // Replaces the roles of the channel with this name. Ignores roles on unknown nodes.
   void set_channel(const pb::ChannelRecord& record);

@@ -349,7 +349,7 @@ std::optional<NodeId> choose_better_standby(const LoadModel& model, const pb::Ch
   const auto get_score = [&](const Node& node) { return spread.get_score(node, slot); };
   const Node* best = restores_bound ? choose_node(model, constraints, {}, get_coarse_score)
                                     : choose_node(model, constraints, {}, get_score);
-  if (best == nullptr || spread.is_full(*best) ||
+  if (best == nullptr || best->needs_evacuation || spread.is_full(*best) ||
       model.lacks_uplink(*best, constraints.basis, constraints.uplink_bps)) {
     return std::nullopt;
   }

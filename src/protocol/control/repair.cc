@@ -113,17 +113,6 @@ std::optional<RepairStep> leave_joint_phase(pb::ChannelRecord& record, const Loa
   return advance_membership(membership, "replica_replacement_aborted", old_member, new_member);
 }
 
-ReplicaSize get_replica_size(const pb::ChannelConfig& config, const ChannelReports& reports) {
-  std::uint64_t stored_bytes = 0;
-  std::uint64_t demand_bytes = 0;
-  for (const NodeId& node_id : config.membership().replicas()) {
-    const pb::ReplicaReport& report = reports.get_replica(config.id(), node_id);
-    stored_bytes = std::max(stored_bytes, report.stored_bytes());
-    demand_bytes = std::max(demand_bytes, report.demand_bytes());
-  }
-  return {static_cast<std::int64_t>(stored_bytes), static_cast<std::int64_t>(demand_bytes)};
-}
-
 // A `target` must have space for the channel in the long run, so that the move causes no other one.
 std::optional<RepairStep> enter_joint_phase(pb::ChannelRecord& record, const LoadModel& model,
                                             const ChannelReports& reports, const NodeId& old_member,
@@ -258,10 +247,6 @@ void rebuild_candidates(const pb::ChannelRecord& record, pb::RenditionConfig& re
   append_previous(NodeHealth::kDown, /*includes_suppressed=*/true);
 }
 
-std::string format_candidates(const pb::RenditionConfig& rendition) {
-  return fmt::format("{}=[{}]", rendition.name(), fmt::join(rendition.candidates(), ","));
-}
-
 std::optional<RepairStep> replace_first_standby(pb::RenditionConfig& rendition,
                                                 const std::optional<NodeId>& standby,
                                                 const LoadModel& model) {
@@ -272,7 +257,7 @@ std::optional<RepairStep> replace_first_standby(pb::RenditionConfig& rendition,
 
 // True if `node` would offer the cores that a primary asks for a rendition of `cost`.
 bool accepts_handover(const LoadModel::Node& node, Microcores cost) {
-  return node.health == NodeHealth::kHealthy && !node.is_draining &&
+  return node.health == NodeHealth::kHealthy && !node.is_draining && !node.needs_evacuation &&
          static_cast<double>(node.loads[Basis::kOnAir].primary_load) +
                  static_cast<double>(cost) / kHandoverUtilization <=
              static_cast<double>(node.budget) / kEncoderBudgetFraction;
@@ -306,6 +291,21 @@ bool has_primary(const pb::ChannelConfig& config, const ChannelReports& reports)
 }
 
 }  // namespace
+
+ReplicaSize get_replica_size(const pb::ChannelConfig& config, const ChannelReports& reports) {
+  std::uint64_t stored_bytes = 0;
+  std::uint64_t demand_bytes = 0;
+  for (const NodeId& node_id : config.membership().replicas()) {
+    const pb::ReplicaReport& report = reports.get_replica(config.id(), node_id);
+    stored_bytes = std::max(stored_bytes, report.stored_bytes());
+    demand_bytes = std::max(demand_bytes, report.demand_bytes());
+  }
+  return {static_cast<std::int64_t>(stored_bytes), static_cast<std::int64_t>(demand_bytes)};
+}
+
+std::string format_candidates(const pb::RenditionConfig& rendition) {
+  return fmt::format("{}=[{}]", rendition.name(), fmt::join(rendition.candidates(), ","));
+}
 
 void increment_membership_number(pb::Membership& membership) {
   membership.set_number(membership.number() + 1);

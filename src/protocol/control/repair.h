@@ -10,6 +10,7 @@
 
 #include "control/channel_reports.h"
 #include "control/load_model.h"
+#include "control/placement.h"
 #include "core/time.h"
 
 namespace vmesh::control {
@@ -19,6 +20,11 @@ struct RepairStep {
   std::string_view name;  // A string literal.
   std::string detail;
 };
+
+// Returns the largest figures that the replicas report.
+[[nodiscard]] ReplicaSize get_replica_size(const pb::ChannelConfig& config,
+                                           const ChannelReports& reports);
+[[nodiscard]] std::string format_candidates(const pb::RenditionConfig& rendition);
 
 // Also ends a joint phase, a seal or the restriction to two survivors.
 void increment_membership_number(pb::Membership& membership);

@@ -55,6 +55,7 @@ void RepairService::handle_tick() {
   if (!state_.get_monitor().can_declare_failures()) return;
   repair_channels(Basis::kOnAir, kMaxOnAirRepairCount, kMaxOnAirRepairCount);
   if (state_.get_mirror().get_pending_write_count() < kMaxBusyWriteCount) {
+    evacuator_.handle_tick();
     repair_channels(Basis::kAll, kMaxOffAirRepairCount, kMaxOffAirWriteCount);
   }
   if (rebalance_throttle_.try_acquire(now, kRebalanceInterval)) rebalance_primaries();

@@ -5,6 +5,7 @@
 
 #include "control/admin_service.h"
 #include "control/cluster_state.h"
+#include "control/evacuator.h"
 #include "control/rebalancer.h"
 #include "control/repair_queue.h"
 
@@ -38,6 +39,7 @@ class RepairService {
   ControllerContext& context_;
   ClusterState& state_;
   AdminService& admin_;
+  Evacuator evacuator_{context_, state_};
   Rebalancer rebalancer_{context_, state_};
   RepairQueue queue_{state_};
   std::set<NodeId> owned_node_ids_;  // Of the cabinets that this controller owns.
