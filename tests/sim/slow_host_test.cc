@@ -13,12 +13,13 @@ namespace vmesh::sim {
 namespace {
 
 constexpr std::size_t kSlowNodeCount = 3;
+constexpr Duration kSegmentDuration = 2s;
 
 class SlowHostTest : public testing::Test {
  protected:
   struct Delays {
     Duration acknowledgement{};
-    Duration segment{};
+    Duration segment{};  // Of the last segment, plus the time by which the next one is overdue.
   };
 
   SlowHostTest() {
@@ -52,7 +53,10 @@ class SlowHostTest : public testing::Test {
         }
         for (const Probe& probe : channel.probes) {
           if (slow_ids.contains(probe.get_node().get_id())) continue;
-          delays.segment = std::max(delays.segment, probe.get_segment_delay());
+          const Duration age = environment.get_time() - probe.get_advance_time();
+          delays.segment =
+              std::max(delays.segment,
+                       probe.get_segment_delay() + std::max<Duration>(age - kSegmentDuration, 0s));
         }
       }
     }
