@@ -79,6 +79,17 @@ TEST_F(EvacuatorTest, MovesEachReplicaAndStandbyOnceAndNoneBack) {
   EXPECT_EQ(count_moves(), move_count);
 }
 
+TEST_F(EvacuatorTest, ReplacesTheStandbysOfARenditionWithoutAPrimary) {
+  for (const auto& [node_id, node] : cluster.get_nodes()) {
+    cluster.get_node(node_id).holds_leases = false;
+    cluster.get_node(node_id).is_on_air = true;
+  }
+  ASSERT_GT(count_standbys("c3-n1"), 0);
+  set_queue_delay("c3-n1", 1s);
+  cluster.run_for(60s);
+  EXPECT_EQ(count_standbys("c3-n1"), 0);
+}
+
 TEST_F(EvacuatorTest, IgnoresSmallShortAndWidespreadDelays) {
   const auto revision = cluster.get_store().get_revision();
   set_queue_delay("c3-n1", 140ms);

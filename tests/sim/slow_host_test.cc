@@ -90,7 +90,7 @@ class SlowHostTest : public testing::Test {
   }
 
   // Call as the nodes of slow_ids become slow.
-  void check_evacuation() {
+  void check_evacuation(Duration max_segment_delay) {
     const MonotonicTime start_time = environment.get_time();
     std::size_t replica_count = 0;
     for (const auto& [name, count] : count_slow_replicas()) replica_count += count;
@@ -114,6 +114,7 @@ class SlowHostTest : public testing::Test {
         replica_count, quorum_duration / 1s, evacuation_duration / 1s, before.acknowledgement / 1ms,
         after.acknowledgement / 1ms, before.segment / 1ms, after.segment / 1ms);
     EXPECT_LT(after.acknowledgement, before.acknowledgement / 2);
+    EXPECT_LT(after.segment, max_segment_delay);
 
     const std::uint64_t standby_change_count = get_event_count("candidates_changed");
     faults.heal_all();
@@ -148,7 +149,7 @@ TEST_F(SlowHostTest, EvacuatesNodesBehindALongQueue) {
   for (const NodeId& node_id : slow_ids) {
     faults.slow_down_host(cluster.get_node(node_id), 1s, FaultInjector::kPermanent);
   }
-  check_evacuation();
+  check_evacuation(500ms);
 }
 
 TEST_F(SlowHostTest, EvacuatesNodesThatWaitForACpu) {
@@ -161,7 +162,7 @@ TEST_F(SlowHostTest, EvacuatesNodesThatWaitForACpu) {
       environment.schedule(400ms, [&node] { node.resume(); });
     }
   });
-  check_evacuation();
+  check_evacuation(3s);  // These nodes keep some primaries.
 }
 
 TEST_F(SlowHostTest, MovesNoReplicaIfAllNodesHaveAQueue) {

@@ -22,7 +22,7 @@ constexpr std::size_t kMaxExaminedChannelCount = 64;  // Per interval.
 constexpr int kMaxWriteCount = 4;                     // Per interval.
 // A replica moves only while fewer than one node in this many copies one, for any reason.
 constexpr std::ptrdiff_t kNodesPerCopy = 10;
-constexpr Duration kRetryDelay = 30s;  // Per aborted joint phase of the channel.
+constexpr Duration kRetryDelay = 10s;  // Per aborted joint phase of the channel.
 
 bool is_better_target(const Node& node) {
   return node.health == NodeHealth::kHealthy && !node.is_slow && !node.is_draining;
@@ -122,11 +122,12 @@ std::optional<RepairStep> evacuate_standbys(pb::ChannelRecord& record, LoadModel
   for (pb::RenditionConfig& rendition : *record.mutable_config()->mutable_renditions()) {
     ++log_id.number;
     const ChannelReports::Primary* primary = reports.find_primary(log_id);
-    if (primary == nullptr || rendition.has_handover() ||
-        rendition.candidates_size() != kCandidateCount ||
-        rendition.candidates(0) != primary->node_id) {
+    // There may be no primary at all, if every candidate is too slow to acquire the lease.
+    if (rendition.has_handover() || rendition.candidates_size() != kCandidateCount ||
+        (primary != nullptr && rendition.candidates(0) != primary->node_id)) {
       continue;
     }
+    bool has_changed = false;
     for (int rank = kCandidateCount - 1; rank > 0; --rank) {
       const Node* source = model.find_node(rendition.candidates(rank));
       if (source == nullptr || !source->needs_evacuation) continue;
@@ -143,8 +144,9 @@ std::optional<RepairStep> evacuate_standbys(pb::ChannelRecord& record, LoadModel
       replacement.add_candidates(target->id);
       rendition = std::move(replacement);
       model.set_channel(record);
-      changes.push_back(format_candidates(rendition));
+      has_changed = true;
     }
+    if (has_changed) changes.push_back(format_candidates(rendition));
   }
   if (changes.empty()) return std::nullopt;
   return RepairStep{"candidates_changed",

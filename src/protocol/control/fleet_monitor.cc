@@ -1,7 +1,6 @@
 #include "control/fleet_monitor.h"
 
 #include <algorithm>
-#include <ranges>
 #include <set>
 #include <string_view>
 #include <tuple>
@@ -226,7 +225,8 @@ void FleetMonitor::update_slow_nodes() {
     return state.needs_evacuation ||
            now - state.evacuation_time < context_.get_settings().rebalance_delay;
   };
-  auto count = std::ranges::count_if(nodes_ | std::views::values, was_evacuated);
+  auto count =
+      std::ranges::count_if(nodes_, [&](const auto& entry) { return was_evacuated(entry.second); });
   for (auto& [node_id, state] : nodes_) {
     const std::pair previous(state.is_slow, state.needs_evacuation);
     if (get_delay(state) <= kExcessFactor * reference + kExcessMargin ||
