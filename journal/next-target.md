@@ -79,7 +79,7 @@ Swapping the controllers' program in one running cluster did not work as a compa
 ## Slow hosts
 
 Nodes now report their host's delay ([slow-hosts.md](slow-hosts.md)), and one with over twice the fleet's median, plus 10 ms, gets a new role only if no other has the room.
-Treating it as suppressed would have been one line, but would replace its standbys: with a tenth of the hosts slow, that rewrites most channels whenever the judgement changes, and most often in an overload.
+Treating it as suppressed would have been one line, but would replace its standbys: with a tenth of the hosts slow, that rewrites most channels whenever the judgement changes, and most often in an overload. Only a far slower node is [evacuated](slow-hosts.md#evacuation).
 **The goal with a tenth of the hosts at half speed was not measured:** the machine's own steal was as large as the effect.
 
 ## What stands in the way
