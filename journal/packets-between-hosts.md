@@ -7,3 +7,26 @@
 1. Is the cause the layout? A tenth as six cabinets of 40 nodes has four hosts per cabinet, like the full size.
 2. Which packets cross between hosts, by kind, for channels, Zipf viewers and the surge?
 3. Does a region per cabinet relieve that layout?
+
+## Method
+
+`tenth_size` at 6be06861 with `topology.cabinets` set to six of 40, its first fault only, and 135 s. 24 servers of six cores, the reference network between them, and two generators.
+Each column is **one run**; the first two ran in turn on the same VMs. The others are [the earlier tenth](overload-on-real-hosts.md) and [the full size](full-size-sets.md).
+
+## Results
+
+| | Six cabinets, one region | A region per cabinet | 24 cabinets | 60 cabinets, full size |
+| --- | --- | --- | --- | --- |
+| Packets/s per server, probes only | 2,200 | 2,300 | 2,700 | 3,700 |
+| Added by each Zipf viewer | 4.4 | 3.4 | 4.5 | 5.9 |
+| Added by each viewer of the surge | 0.65 | 0.69 | 0.67 | Collapses |
+| Segment delay p99; failover delay p99, ms | 276; 909 | 260; 953 | 328; 943 | Collapses |
+| Startup p99, ms | 912 | 894 | 1,068 | 4,189 |
+| Subscribed renditions | 7,125 | 9,006 | 8,100 | |
+
+- **Wrong guess: the layout.** Four hosts per cabinet are cheaper than one. The cost per host grows with the number of cabinets, so with the depth of the trees and the number of peers.
+- **A region per cabinet saves 9% of the packets at the peak,** and subscribes to 26% more renditions. A viewer still leaves its host three times in four.
+- Of 236,000 packets a second at the peak, steering is about 70,000: 23,600 polls at three packets each, all to another host. That is all that a viewer of the surge costs the network.
+- Peers send 125,000, some of them inside a host. **Parity is 23% of those.**
+
+A capture on the hosts' interface did not give the kinds of packets, so these shares come from the nodes' counters and the viewers' request counts.
