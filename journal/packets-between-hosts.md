@@ -30,3 +30,7 @@ Each column is **one run**; the first two ran in turn on the same VMs. The other
 - Peers send 125,000, some of them inside a host. **Parity is 23% of those.**
 
 A capture on the hosts' interface did not give the kinds of packets, so these shares come from the nodes' counters and the viewers' request counts.
+
+## The same hosts with cheaper channels, relays and admission
+
+One machine has no shared packet limit of this kind. Do this round's changes lower the cost per host, and does `tenth_size_overload` then shed instead of collapsing? Is four cores per host enough for the surge?
