@@ -20,7 +20,6 @@ constexpr Duration kMaxLateWakeupDelay = 20ms;
 constexpr double kLateWakeupProbability = 0.02;
 constexpr std::size_t kConnectionOperationCount = 2;
 constexpr std::size_t kClosingPacketCount = 3;
-constexpr std::int64_t kStartUnixTimeMs = 1'800'000'000'000;
 
 std::string_view get_input_name(const Input& input) {
   return std::visit(
@@ -65,6 +64,7 @@ void NodeHost::send_viewer_request(ViewerRequest request, ResponseCallback callb
     ViewerCall call = sent;
     try {
       call.request.is_authorized =
+          call.request.recorder_token.empty() &&
           access_gate_.check_request(call.request.channel, call.credentials, 0);
     } catch (const delivery::AccessError& error) {
       return answer_call(std::move(call), create_refusal(error));

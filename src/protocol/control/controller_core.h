@@ -53,6 +53,7 @@ struct ControlRequest {
     kAddMetadata,
     kGetCluster,
     kListPrimaries,
+    kListRecordedChannels,
     kSetLifecycle,
     kGetBackup,
     kRestoreBackup,
