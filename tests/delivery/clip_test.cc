@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <functional>
 
 #include "log/segment_history.h"
 
@@ -36,6 +37,11 @@ class ClipTest : public testing::Test {
       info.set_sequence(sequence);
       info.set_duration_us(2'000'000);
       info.set_input_time_ms(kStartTimeMs + 2000 * static_cast<std::int64_t>(sequence));
+      if (get_config) {
+        info.mutable_media()->set_unix_time_ms(info.input_time_ms());
+        info.mutable_media()->set_independent(true);
+        *info.mutable_media()->mutable_config() = get_config(sequence);
+      }
       if (sequence + 6 < end) {
         log::append_to_history(*live_edge.mutable_history(), info);
       } else {
@@ -59,6 +65,7 @@ class ClipTest : public testing::Test {
   }
 
   pb::ChannelConfig config;
+  std::function<pb::MediaConfig(Sequence)> get_config;  // Empty for synthetic segments.
   std::deque<pb::LiveEdge> live_edges;
   std::vector<RetainedBroadcast> broadcasts;
 };
@@ -79,6 +86,25 @@ TEST_F(ClipTest, OffersOnlyNamesThatHaveEverySegment) {
   EXPECT_THAT(join_clip(0, 10), HasSubstr("720p/playlist.m3u8?clip=0-4"));
   EXPECT_THAT(join_clip(8, 22), AllOf(HasSubstr("source/"), Not(HasSubstr("720p"))));
   EXPECT_THAT(join_clip(20, 100), HasSubstr("720p.2/playlist.m3u8?clip=10-18"));
+}
+
+TEST_F(ClipTest, DescribesItsOwnPicturesAfterLaterSessionWithoutVideo) {
+  config.set_codec(pb::CODEC_H264);
+  get_config = [](Sequence sequence) {
+    pb::MediaConfig media;
+    media.mutable_audio()->set_channel_count(2);
+    if (sequence >= 10) return media;
+    media.mutable_video()->set_avc_decoder_configuration(std::string{1, 100, 0, 31});
+    media.mutable_video()->set_width(sequence < 5 ? 1920 : 1280);
+    media.mutable_video()->set_height(sequence < 5 ? 1080 : 720);
+    return media;
+  };
+  broadcasts.clear();
+  add_playlist(kSourceLog, 0, 0, 20);
+  add_playlist(2, 0, 0, 20);
+  EXPECT_THAT(join_clip(0, 40), HasSubstr("1920x1080\nsource/"));
+  EXPECT_THAT(join_clip(10, 20), HasSubstr("1280x720\nsource/"));
+  EXPECT_THAT(join_clip(20, 40), Not(HasSubstr("source/")));
 }
 
 TEST_F(ClipTest, RefusesExpiredStartInsteadOfShorteningClip) {

@@ -54,6 +54,7 @@ class RecorderTest : public testing::Test {
       info.set_duration_us(2'000'000);
       info.set_discontinuity_sequence(discontinuity_sequence);
       if (has_dates) info.set_unix_time_ms(kStartTimeMs + 2000 * std::int64_t(info.sequence()));
+      if (media.has_config()) *info.mutable_media() = media;
       live_edge.set_next_sequence(info.sequence() + 1);
       if (live_edge.window_size() <= 6) continue;
       log::append_to_history(*live_edge.mutable_history(), live_edge.window(0));
@@ -62,10 +63,11 @@ class RecorderTest : public testing::Test {
     }
   }
 
-  void run_for(Duration duration) {
+  void run_for(Duration duration) { run_for(duration, *recorder); }
+  void run_for(Duration duration, Recorder& subject) {
     for (const MonotonicTime end_time = now + duration; now < end_time; now += 500ms) {
       for (std::deque<RecorderInput> inputs = {Tick{}}; !inputs.empty(); inputs.pop_front()) {
-        for (const RecorderEffect& effect : recorder->handle(inputs.front(), now)) {
+        for (const RecorderEffect& effect : subject.handle(inputs.front(), now)) {
           std::visit(Overloaded{[&](const Event& event) { events.push_back(event); },
                                 [&](const auto& request) { inputs.push_back(answer(request)); }},
                      effect);
@@ -93,7 +95,8 @@ class RecorderTest : public testing::Test {
       }
       return delivery::create_catalog_response(request, {broadcast});
     }
-    if (request.sequence < floor) return delivery::create_error_response(request, 410, "gone", "");
+    if (request.sequence.value_or(floor) < floor)
+      return delivery::create_error_response(request, 410, "gone", "");
     ++fetch_count;
     ViewerResponse response = delivery::create_text_response(
         request, fmt::format("{}/{}", request.rendition, request.sequence.value_or(0)));
@@ -108,6 +111,35 @@ class RecorderTest : public testing::Test {
     if (request.body && !request.key.ends_with(".seg")) metadata_size += request.body->size();
     if (ignores_conditions) destination.get_objects().erase(request.key);
     return destination.execute_request(request);
+  }
+
+  void set_picture_size(std::uint32_t width, std::uint32_t height) {
+    config.set_codec(pb::CODEC_H264);
+    media.set_independent(true);
+    media.set_unix_time_ms(kStartTimeMs);
+    pb::VideoConfig& video = *media.mutable_config()->mutable_video();
+    video.set_avc_decoder_configuration(std::string{1, 100, 0, 31});
+    video.set_width(width);
+    video.set_height(height);
+  }
+
+  void remove_directory() {
+    std::erase_if(destination.get_objects(),
+                  [](const auto& entry) { return entry.first.starts_with("final/1-a/"); });
+  }
+
+  // Ends the broadcast, whose recording must then have every segment of the source.
+  void expect_complete_recording() {
+    has_ended = true;
+    run_for(10s);
+    EXPECT_EQ(get_summary()["gaps"], Json::array());
+    EXPECT_EQ(get_summary()["segment_counts"]["source"], source.next_sequence());
+    for (std::uint64_t sequence = 0; sequence < source.next_sequence(); ++sequence) {
+      EXPECT_EQ(get_file(fmt::format("source/{}.seg", sequence)),
+                fmt::format("source/{}", sequence));
+    }
+    const Json index = Json::parse(destination.get_objects().at("final/broadcasts.json"));
+    EXPECT_EQ(index["broadcasts"][0]["state"], "ended");
   }
 
   void restart_recorder() { recorder.emplace("", 2); }
@@ -130,6 +162,7 @@ class RecorderTest : public testing::Test {
   std::string id = "1-a";
   Sequence floor = 0;
   std::uint64_t discontinuity_sequence = 0;
+  pb::SegmentMedia media;
   bool has_dates = false;
   bool has_ended = false;
   bool is_recorded = true;
@@ -277,6 +310,60 @@ TEST_F(RecorderTest, LeavesPlaylistsUnchangedIfProgressIsDamaged) {
   run_for(5s);
   EXPECT_EQ(get_entries("source"), text);
   EXPECT_EQ(count_events("progress_damaged"), 1);
+}
+
+TEST_F(RecorderTest, CopiesRetainedSegmentsAgainAfterDamagedDirectoryIsMoved) {
+  for (int count = 0; count < 20; ++count) {
+    add_segments(source, 1);
+    run_for(3s);
+  }
+  run_for(65s);  // The index gets the revision, with the state off_air.
+  get_file(".progress/head").pop_back();
+  add_segments(source, 2);
+  run_for(5s);
+  remove_directory();
+  expect_complete_recording();
+}
+
+TEST_F(RecorderTest, ForgetsIntactPagesOfMovedDirectory) {
+  add_segments(source, 290);
+  run_for(5s);
+  get_file(".progress/page-1").pop_back();
+  restart_recorder();
+  run_for(5s);
+  remove_directory();
+  expect_complete_recording();
+}
+
+TEST_F(RecorderTest, DetectsMovedDirectoryAfterAnotherRecorderPassesItsRevision) {
+  add_segments(source, 2);
+  run_for(3s);
+  failing_suffix = "/head";
+  add_segments(source, 2);
+  run_for(5s);
+  remove_directory();
+  failing_suffix = "none";
+  Recorder other("", 2);
+  floor = 4;
+  for (int count = 0; count < 5; ++count) {
+    add_segments(source, 1);
+    run_for(3s, other);
+  }
+  floor = 0;
+  expect_complete_recording();
+}
+
+TEST_F(RecorderTest, IndexDescribesLargestPictureOfRecording) {
+  for (const std::uint32_t height : {360, 1080, 180}) {
+    set_picture_size(height * 16 / 9, height);
+    add_segments(source, 7);
+    run_for(3s);
+  }
+  EXPECT_THAT(get_file("index.m3u8"), HasSubstr("RESOLUTION=1920x1080"));
+  remove_directory();
+  restart_recorder();  // Its first catalog has all three sizes.
+  run_for(5s);
+  EXPECT_THAT(get_file("index.m3u8"), HasSubstr("RESOLUTION=1920x1080"));
 }
 
 TEST_F(RecorderTest, RefusesDestinationThatIgnoresConditions) {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "core/channel.h"
 
@@ -18,6 +19,26 @@ constexpr std::size_t kPublicationGrowthDivisor = 64;
 
 std::string get_rendition_name(const pb::Catalog::Playlist& playlist) {
   return playlist.name().substr(0, playlist.name().find('.'));
+}
+
+std::uint64_t count_pixels(const pb::RecordedVariant& variant) {
+  constexpr std::string_view kName = "RESOLUTION=";
+  const std::string_view text = variant.attributes();
+  const std::size_t offset = text.find(kName);
+  if (offset == std::string_view::npos) return 0;
+  std::uint32_t width = 0;
+  std::uint32_t height = 0;
+  const char* separator =
+      std::from_chars(text.begin() + offset + kName.size(), text.end(), width).ptr;
+  if (separator != text.end()) std::from_chars(separator + 1, text.end(), height);
+  return std::uint64_t{width} * height;
+}
+
+// A variant describes the whole recording, so a smaller picture does not replace a larger one.
+void merge_variant(pb::RecordedVariant& variant, const pb::RecordedVariant& next) {
+  const std::uint64_t bandwidth_bps = std::max(variant.bandwidth_bps(), next.bandwidth_bps());
+  if (count_pixels(next) >= count_pixels(variant)) variant = next;
+  variant.set_bandwidth_bps(bandwidth_bps);
 }
 
 }  // namespace
@@ -58,7 +79,11 @@ void BroadcastRecorder::handle_catalog(const pb::Catalog::Broadcast& broadcast) 
         copier_.add_segment(playlist.name(), std::move(listed));
       }
     }
-    pb::Catalog::Playlist& known = playlists_[playlist.name()] = playlist;
+    pb::Catalog::Playlist& known = playlists_[playlist.name()];
+    pb::RecordedVariant variant = known.variant();
+    merge_variant(variant, playlist.variant());
+    known = playlist;
+    *known.mutable_variant() = std::move(variant);
     std::string().swap(*known.mutable_text());
   }
   copier_.remove_unavailable(broadcast);
@@ -75,6 +100,7 @@ Sequence BroadcastRecorder::get_known_sequence(const std::string& name) const {
 
 void BroadcastRecorder::advance_recording(std::size_t copy_limit, bool is_stopping) {
   is_finished_ = false;
+  if (progress_.is_removed()) return;
   if (is_stopping) {
     copier_.remove_waiting();
     may_differ_ = true;
@@ -92,7 +118,9 @@ void BroadcastRecorder::advance_recording(std::size_t copy_limit, bool is_stoppi
     commit_time_ = MonotonicTime::max();
     if (next_head.SerializeAsString() != head.SerializeAsString()) {
       // Without an entry, no recorder would close the recording after its broadcast has expired.
-      if (index_.find_entry(id_) != nullptr) {
+      if (const BroadcastIndex::Entry* entry = index_.find_entry(id_)) {
+        // The entry may be that of a removed directory, and only a higher revision replaces it.
+        if (head.revision() == 0) next_head.set_revision(entry->revision);
         return progress_.commit_head(std::move(next_head), begin_operation());
       }
       next_head.set_state(pb::RECORDING_STATE_RECORDING);
@@ -139,10 +167,7 @@ pb::RecordingHead BroadcastRecorder::create_next_head(bool is_stopping) const {
         ensure_rendition(head, get_rendition_name(playlist), playlist.log_number());
     const Sequence end = playlist.range().end();
     if (rendition.ranges().empty() || rendition.ranges().rbegin()->end() < end) {
-      const std::uint64_t bandwidth_bps =
-          std::max(rendition.variant().bandwidth_bps(), playlist.variant().bandwidth_bps());
-      *rendition.mutable_variant() = playlist.variant();
-      rendition.mutable_variant()->set_bandwidth_bps(bandwidth_bps);
+      merge_variant(*rendition.mutable_variant(), playlist.variant());
     }
     add_range(rendition, playlist.range());
     const Sequence resolved_sequence =

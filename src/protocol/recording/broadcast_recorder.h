@@ -32,6 +32,11 @@ class BroadcastRecorder {
   [[nodiscard]] const SegmentCopier& get_copier() const { return copier_; }
   // True if the recording is closed, and this object has no request or further work.
   [[nodiscard]] bool is_finished() const { return is_finished_; }
+  // True if a user has removed the recording's directory, and this object has no request. What it
+  // knows of the destination is then void.
+  [[nodiscard]] bool is_obsolete() const {
+    return progress_.is_removed() && copier_.count_running() == 0;
+  }
 
  private:
   [[nodiscard]] pb::RecordingState select_state(bool is_stopping, std::size_t added_count) const;

@@ -33,6 +33,8 @@ void ChannelRecorder::advance_recordings() {
       if (entry.state < pb::RECORDING_STATE_STOPPED) ensure_broadcast(id);
     }
   }
+  // The catalog of a running request omits the segments that its recorders knew.
+  if (!is_polling_) replace_obsolete_broadcasts();
   std::size_t running_count = 0;
   for (const auto& [key, broadcast] : broadcasts_) {
     running_count += broadcast.get_copier().count_running();
@@ -65,6 +67,15 @@ std::size_t ChannelRecorder::count_pending_segments() const {
 BroadcastRecorder& ChannelRecorder::ensure_broadcast(const std::string& id) {
   return broadcasts_.try_emplace({id.size(), id}, context_, mesh_, index_, id, on_change_)
       .first->second;
+}
+
+void ChannelRecorder::replace_obsolete_broadcasts() {
+  for (auto entry = broadcasts_.begin(); entry != broadcasts_.end(); ++entry) {
+    if (!entry->second.is_obsolete()) continue;
+    const auto key = entry->first;
+    entry = broadcasts_.try_emplace(broadcasts_.erase(entry), key, context_, mesh_, index_,
+                                    key.second, on_change_);
+  }
 }
 
 std::string ChannelRecorder::format_known_sequences() const {

@@ -35,6 +35,7 @@ class ChannelRecorder {
 
  private:
   BroadcastRecorder& ensure_broadcast(const std::string& id);
+  void replace_obsolete_broadcasts();
   [[nodiscard]] std::string format_known_sequences() const;
   void poll_catalog();
   void handle_catalog(const std::string& json);

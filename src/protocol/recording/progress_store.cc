@@ -46,10 +46,10 @@ void ProgressStore::load_progress(Callback callback) {
          next_head_.state() >= pb::RecordingState_ARRAYSIZE)) {
       return finish_operation(false);
     }
-    if (next_head_.revision() < recording_.get_head().revision()) {  // A user has deleted it.
-      recording_ = {};
-      page_count_ = 0;
-    }
+    is_removed_ = next_head_.revision() < recording_.get_head().revision() ||
+                  (incarnation_ != 0 && next_head_.incarnation() != incarnation_);
+    if (is_removed_) return finish_operation(false);
+    incarnation_ = next_head_.incarnation();
     version_ = response.version;
     load_pages();
   });
@@ -83,6 +83,7 @@ void ProgressStore::commit_head(pb::RecordingHead head, Callback callback) {
   callback_ = std::move(callback);
   next_head_ = std::move(head);
   next_head_.set_revision(next_head_.revision() + 1);
+  if (recording_.get_head().revision() == 0) next_head_.set_incarnation(context_.draw_bits() | 1);
   if (recording_.get_head().segments_size() < kPageSegmentCount) return write_head();
   pb::RecordingPage page;
   auto& segments = *next_head_.mutable_segments();
@@ -110,6 +111,7 @@ void ProgressStore::finish_operation(bool has_succeeded) {
   is_loaded_ = has_succeeded;
   if (has_succeeded) {
     page_count_ = next_head_.page_count();
+    incarnation_ = next_head_.incarnation();
     recording_.set_head(std::exchange(next_head_, {}));
   }
   std::exchange(callback_, nullptr)(has_succeeded);

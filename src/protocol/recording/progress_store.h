@@ -21,6 +21,8 @@ class ProgressStore {
 
   // While this is false, the recording may mix two revisions.
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
+  // True once a user has moved or deleted the loaded recording. No operation may follow.
+  [[nodiscard]] bool is_removed() const { return is_removed_; }
   [[nodiscard]] const Recording& get_recording() const { return recording_; }
 
   // Reads the head, and the pages that this process lacks.
@@ -42,8 +44,10 @@ class ProgressStore {
   std::string directory_;
   Recording recording_;
   std::string version_;
-  std::uint64_t page_count_ = 0;  // Those that `recording_` includes.
+  std::uint64_t page_count_ = 0;   // Those that `recording_` includes.
+  std::uint64_t incarnation_ = 0;  // Of the last head, even if its pages are unreadable.
   bool is_loaded_ = false;
+  bool is_removed_ = false;
   Callback callback_;            // Of the running operation.
   pb::RecordingHead next_head_;  // Likewise.
 };

@@ -7,8 +7,8 @@
 
 #include "core/rendition_names.h"
 #include "delivery/serving/responses.h"
+#include "delivery/serving/retained_variant.h"
 #include "delivery/serving/rewind_playlist.h"
-#include "delivery/serving/variants.h"
 #include "proto/recording.pb.h"
 
 namespace vmesh::delivery {
@@ -24,8 +24,8 @@ Sequence find_known_sequence(std::string_view known, const std::string& name) {
   return sequence;
 }
 
-void describe_playlist(const RetainedPlaylist& playlist, std::string_view known,
-                       pb::Catalog::Playlist& entry) {
+void describe_playlist(const RetainedBroadcast& broadcast, const RetainedPlaylist& playlist,
+                       std::string_view known, pb::Catalog::Playlist& entry) {
   const pb::ChannelConfig& config = *playlist.config;
   const pb::LiveEdge& live_edge = *playlist.live_edge;
   entry.set_name(format_rendition_name(config, playlist.number, live_edge.generation()));
@@ -38,11 +38,11 @@ void describe_playlist(const RetainedPlaylist& playlist, std::string_view known,
   const RewindQuery query{std::min<Sequence>(std::max(known_sequence, playlist.retention_floor),
                                              live_edge.next_sequence() - 1)};
   entry.set_text(format_rewind_playlist(live_edge, query, config));
-  const Variant variant = describe_variant(config, playlist.number, live_edge);
+  const auto [variant, is_offered] = describe_retained_variant(
+      broadcast, playlist, query.first_sequence, live_edge.next_sequence());
   entry.mutable_variant()->set_bandwidth_bps(variant.bandwidth_bps);
   entry.mutable_variant()->set_attributes(variant.attributes);
-  entry.mutable_variant()->set_is_offered(
-      !find_unlisted_reason(config, playlist.number, live_edge));
+  entry.mutable_variant()->set_is_offered(is_offered);
 }
 
 }  // namespace
@@ -56,7 +56,7 @@ ViewerResponse create_catalog_response(const ViewerRequest& request,
     entry.set_id(broadcast.id);
     entry.set_is_ended(broadcast.is_ended);
     for (const RetainedPlaylist& playlist : broadcast.playlists) {
-      describe_playlist(playlist, known, *entry.add_playlists());
+      describe_playlist(broadcast, playlist, known, *entry.add_playlists());
     }
   }
   std::string json;

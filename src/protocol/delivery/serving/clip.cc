@@ -9,8 +9,8 @@
 #include "core/rendition_names.h"
 #include "core/rfc3339.h"
 #include "delivery/serving/responses.h"
+#include "delivery/serving/retained_variant.h"
 #include "delivery/serving/rewind_playlist.h"
-#include "delivery/serving/variants.h"
 
 namespace vmesh::delivery {
 namespace {
@@ -49,8 +49,9 @@ ViewerResponse create_variants(const ViewerRequest& request, const Selection& se
         live_edge.next_sequence() < end) {
       continue;
     }
-    const Variant variant = describe_variant(*playlist.config, playlist.number, live_edge);
-    (find_unlisted_reason(*playlist.config, playlist.number, live_edge) ? others : offered) +=
+    const auto [variant, is_offered] =
+        describe_retained_variant(*selection.broadcast, playlist, selection.first.sequence, end);
+    (is_offered ? offered : others) +=
         fmt::format("#EXT-X-STREAM-INF:BANDWIDTH={}{}\n{}/playlist.m3u8?{}={}-{}\n",
                     variant.bandwidth_bps, variant.attributes, variant.name, kClipParameterName,
                     selection.first.sequence, selection.last.sequence);
