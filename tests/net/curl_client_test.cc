@@ -1,5 +1,6 @@
 #include "net/curl_client.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -52,10 +53,10 @@ TEST_F(CurlClientTest, TransfersHeadersAndBinaryBodies) {
   EXPECT_EQ(response.headers.at("etag"), "\"7\"");
 }
 
-TEST_F(CurlClientTest, FailsIfBodyExceedsLimitUnlessItIsDiscarded) {
+TEST_F(CurlClientTest, FailsIfBodyExceedsLimitUnlessItMayBeIncomplete) {
   request.max_response_size = 2;
   EXPECT_THAT(send_request().error, HasSubstr("exceeds 2 bytes"));
-  request.discards_response_body = true;
+  request.accepts_incomplete_body = true;
   EXPECT_EQ(send_request().status, 201);
 }
 
@@ -72,6 +73,7 @@ TEST_F(CurlClientTest, TimesOutAtSilentServer) {
                                {boost::asio::ip::address_v4::loopback(), 0});
   request.url = fmt::format("http://127.0.0.1:{}/", acceptor.local_endpoint().port());
   request.timeout = 50ms;
+  request.accepts_incomplete_body = true;
   const CurlResponse response = send_request();
   EXPECT_EQ(response.status, 0);
   EXPECT_THAT(response.error, HasSubstr("timed out"));

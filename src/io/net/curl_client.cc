@@ -21,6 +21,7 @@ namespace {
 constexpr long kMaxIdleConnectionCount = 256;
 constexpr long kBufferSize = 256 << 10;
 constexpr int kPollTimeoutMs = 1000;
+constexpr long kMinFinalStatus = 200;
 
 class Transfer {
  public:
@@ -72,9 +73,10 @@ class Transfer {
 
   // Returns a task that calls the callback.
   [[nodiscard]] std::function<void()> take_completion(CURLcode result) {
-    if (result == CURLE_OK) {
-      long status = 0;
-      curl_easy_getinfo(get_handle(), CURLINFO_RESPONSE_CODE, &status);
+    long status = 0;
+    curl_easy_getinfo(get_handle(), CURLINFO_RESPONSE_CODE, &status);
+    if (result == CURLE_OK || (request_.accepts_incomplete_body && status >= kMinFinalStatus)) {
+      response_.error.clear();
       response_.status = static_cast<int>(status);
       for (curl_header* header = nullptr;
            (header = curl_easy_nextheader(get_handle(), CURLH_HEADER, -1, header)) != nullptr;) {
@@ -102,7 +104,6 @@ class Transfer {
 
   static std::size_t receive_body(char* data, std::size_t, std::size_t size, void* pointer) {
     Transfer& transfer = *static_cast<Transfer*>(pointer);
-    if (transfer.request_.discards_response_body) return size;
     std::string& body = transfer.response_.body;
     const std::size_t max_size = transfer.request_.max_response_size;
     if (body.size() + size > max_size) {

@@ -34,13 +34,13 @@ struct CurlRequest {
   Duration connect_timeout = 10s;           // Includes name resolution and TLS.
   std::chrono::seconds stall_timeout{0};    // Without a byte in either direction. 0 is no limit.
   std::size_t max_response_size = std::size_t{1} << 20;  // A longer body fails the request.
-  bool discards_response_body = false;                   // It then has no limit.
+  bool accepts_incomplete_body = false;                  // A status counts even if the body fails.
   std::string ca_file;                                   // Empty for the system's authorities.
   std::shared_ptr<const AwsSignature> aws_signature;     // Version 4.
 };
 
 struct CurlResponse {
-  int status = 0;  // 0 without a complete response. The server may have executed the request.
+  int status = 0;  // 0 if the request has failed. The server may have executed the request.
   std::map<std::string, std::string> headers;  // By name in lower case.
   std::string body;
   std::string error;                // Why status is 0.

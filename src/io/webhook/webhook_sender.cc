@@ -19,7 +19,7 @@ namespace {
 
 constexpr Duration kConnectTimeout = 5s;
 constexpr Duration kIdleTimeout = 60s;
-constexpr std::size_t kMaxResponseSize = 1 << 20;
+constexpr std::size_t kMaxResponseSize = 1 << 20;  // The body is read only to reuse the connection.
 constexpr std::size_t kMaxErrorSize = 200;
 
 // `text` is a number of seconds, or a date.
@@ -80,7 +80,8 @@ void WebhookSender::send_request(events::WebhookRequest request) {
        .body = std::make_shared<const std::string>(std::move(request.body)),
        .timeout = events::kWebhookTimeout,
        .connect_timeout = kConnectTimeout,
-       .max_response_size = kMaxResponseSize},
+       .max_response_size = kMaxResponseSize,
+       .accepts_incomplete_body = true},
       [this, &client, request_id = request.request_id](const net::CurlResponse& response) {
         --client.request_count;
         client.result_time = MonotonicClock::now();

@@ -26,7 +26,7 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         status, headers = self.server.receiver.handle_request(self.headers, body)
         with contextlib.suppress(OSError):
             self.send_response(status)
-            for name, value in {**headers, "Content-Length": "0"}.items():
+            for name, value in {"Content-Length": "0", **headers}.items():
                 self.send_header(name, value)
             self.end_headers()
 
