@@ -629,6 +629,19 @@ TEST(ClosedSessionTest, LastEndNamesAKeyRotation) {
   }
 }
 
+TEST(ClosedSessionTest, SuspensionEndsTheSessionAtOnceAlthoughABackupWaits) {
+  PublisherCluster cluster;
+  cluster.connect({"d"});
+  cluster.connect({"y", "backup"});
+  cluster.run_event(3s);
+  cluster.config.set_suspended(true);
+  cluster.publish_config();
+  cluster.advance_time(500ms);
+  const pb::FrameState state = cluster.read_log().state;
+  EXPECT_FALSE(state.open());
+  EXPECT_EQ(state.end().cause(), pb::SessionEnd::CAUSE_SUSPENDED);
+}
+
 TEST_F(BufferedSessionTest, GivesUpAfterTheSessionTimeout) {
   const Publisher& publisher = connect({"d"});
   run_event(1s);

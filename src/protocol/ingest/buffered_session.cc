@@ -251,9 +251,10 @@ std::string BufferedSession::create_payload(std::uint64_t index) const {
 }
 
 // An ended session cannot be continued, so a waiting publisher gets the log while it is open.
+// A key rotation or a suspension also refuses every waiting publisher.
 void BufferedSession::end_or_hand_over() {
   log::Writer& writer = *find_writer();
-  if (!writer.get_state().frames().open() ||
+  if (is_revoked() || !writer.get_state().frames().open() ||
       log::must_end_broadcast(get_config(), writer.get_state().frames()))
     return append_end();
   if (watcher_ && watcher_->has_same_bitstream() && is_segment_final(writer.get_state().frames())) {
