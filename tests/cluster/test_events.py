@@ -140,6 +140,31 @@ def test_events_and_webhooks_outlast_every_controller_and_etcd(
     assert deleted.request_count == 0
 
 
+def test_a_recovery_follows_a_degradation_that_etcd_has_lost(unstarted_cluster, create_receiver):
+    cluster = unstarted_cluster.start(*ALLOW_PRIVATE, cabinet_sizes="1,1,1")
+    receiver = create_receiver().register(cluster)
+    broadcaster = Broadcaster(cluster.create_channel("final"), cluster.nodes).start()
+    receiver.wait_for_events(1, "session.")
+    control_processes = [process for process in cluster.processes if process["role"] != "node"]
+
+    def has_last_type(expected_type):
+        return receiver.list_events()[-1]["type"] == expected_type
+
+    with cluster.inject_fault("pause", cluster.nodes[-1:]):
+        wait_until(lambda: has_last_type("channel.degraded"), "a degradation")
+        cluster.run_command("cluster", "backup", "--out", cluster.directory / "backup.json")
+        broadcaster.wait_for_acknowledgements(30)  # Replicas repeat reports until confirmed.
+        for process in control_processes:
+            cluster.run_command("fault", "kill", "--node", process["id"])
+            shutil.rmtree(process["data_directory"])
+    wait_until(lambda: not cluster.show_channel("final")["problems"], "the problem's end")
+    for process in control_processes:
+        cluster.run_command("fault", "heal", "--node", process["id"])
+    cluster.run_command("cluster", "restore", "--from", cluster.directory / "backup.json")
+    wait_until(lambda: has_last_type("channel.recovered"), "a recovery")
+    broadcaster.finish()
+
+
 def test_failing_receivers_delay_no_other_and_show_their_state(unstarted_cluster, create_receiver):
     cluster = unstarted_cluster.start(*ALLOW_PRIVATE, cabinet_sizes="1,1,1")
     api = Api(cluster, issue_backend_credentials(cluster))
@@ -148,9 +173,12 @@ def test_failing_receivers_delay_no_other_and_show_their_state(unstarted_cluster
     gone = create_receiver(410).register(cluster)
     silent, healthy = (create_receiver().register(cluster) for _ in range(2))
     silent.is_responsive.clear()
+    truncating = create_receiver(200, {"Content-Length": "9", "Connection": "close"})
+    truncating.register(cluster)
     expected = publish_session(cluster, cluster.create_channel("final"))
-    assert summarize_events(healthy.wait_for_events(2, "session.")) == expected
-    wait_for_webhook(api, healthy, state="active", pending_event_count=0)
+    for receiver in (healthy, truncating):
+        assert summarize_events(receiver.wait_for_events(2, "session.")) == expected
+        wait_for_webhook(api, receiver, state="active", pending_event_count=0)
     assert wait_for_webhook(api, silent)["pending_event_count"] >= 2
     wait_for_webhook(api, redirecting, state="failing", last_error="status=307")
     wait_for_webhook(api, gone, state="disabled")

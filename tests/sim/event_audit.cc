@@ -122,6 +122,7 @@ void EventAudit::record_event(Consumer& consumer, const Json& event) {
   ChannelState& channel = consumer.channels[name];
   channel.has_gap |= data.contains("follows_gap");
   if (!cluster_.get_store().get_restore_time()) check_order(consumer, event, channel);
+  channel.is_degraded = type == "channel.degraded";
   SessionEvents& seen = consumer.sessions[session->first];
   // After a rollback, a publisher may start its session again.
   const bool is_repeated = (type == "session.started" && (seen.has_start || seen.sent_count)) ||
@@ -141,7 +142,6 @@ void EventAudit::check_order(const Consumer& consumer, const Json& event,
               channel.is_degraded == (type == "channel.recovered"),
           "P32", "{} got {} with open_session_id={} and is_degraded={}", consumer.name,
           event.dump(), channel.open_session_id.value_or(0), channel.is_degraded);
-  channel.is_degraded = type == "channel.degraded";
   if (type == "session.started") channel.open_session_id = session_id;
   if (type == "session.ended") channel.open_session_id.reset();
 }
@@ -161,10 +161,7 @@ void EventAudit::check_recovery() {
   const auto is_stuck = [&](const auto& entry) {
     return entry.second.is_degraded && !is_input_lagging(cluster_, entry.first);
   };
-  const auto has_recovered = [&] {
-    return cluster_.get_store().get_restore_time() ||
-           std::ranges::none_of(poller_.channels, is_stuck);
-  };
+  const auto has_recovered = [&] { return std::ranges::none_of(poller_.channels, is_stuck); };
   require(environment_.run_until(has_recovered, kDeliveryTimeout), "P32",
           "a channel in full service stays degraded");
 }

@@ -116,6 +116,9 @@ void ChannelObserver::repeat_history(const log::ChannelReplica& replica) {
   const pb::SessionHistory history =
       derive_committed_history(replica.get_logs()[kFrameLog]->get_records());
   header_.set_dropped_number(std::max(header_.dropped_number(), history.dropped_number()));
+  // A store without the degradation would drop its recovery, for which consumers wait.
+  if (auto degradation = std::exchange(stored_degradation_, {}))
+    events_.push_front(std::move(*degradation));
   const auto& events = history.events();
   events_.insert(events_.begin(), events.begin(),
                  std::ranges::upper_bound(events, stored_number_, {}, &Event::number));
@@ -149,7 +152,13 @@ pb::ChannelEventReport ChannelObserver::create_report() {
 void ChannelObserver::handle_confirmation(std::uint64_t end_index) {
   if (end_index - first_index_ > events_.size()) return;
   for (; first_index_ != end_index; ++first_index_, events_.pop_front()) {
-    stored_number_ = std::max(stored_number_, events_.front().number());
+    const Event& event = events_.front();
+    stored_number_ = std::max(stored_number_, event.number());
+    if (event.type() == Event::TYPE_CHANNEL_DEGRADED) {
+      stored_degradation_ = event;
+    } else if (event.type() != Event::TYPE_PUBLISHER_REFUSED) {
+      stored_degradation_.reset();
+    }
   }
 }
 

@@ -50,6 +50,8 @@ class ChannelObserver {
   bool is_open_ = false;         // At observed_commit_.
   pb::ChannelEvent last_event_;  // With a number.
   std::uint64_t stored_number_ = 0;
+  // The last confirmed event, apart from refusals, if it is a degradation.
+  std::optional<pb::ChannelEvent> stored_degradation_;
   bool is_degraded_ = false;  // As last queued for this session and era.
   bool has_problem_ = false;
   MonotonicTime problem_change_time_;
