@@ -32,6 +32,7 @@ A trace of every node's measurements, four times a second, showed this for the s
 | And a rate of joins that follows the present delay; limits on rejoins and retries; shedding only while viewers reconnect | 6,829; 4,980 | 43 | 22 | 2.6 | 0 |
 | And early bytes of the status line; a reserve for a cabinet loss; cheaper barriers | 6,974; 6,299 | 78 | 5.4 | 0.9 | 0 |
 | And a budget for stray streams; dropped SYN packets | 6,753; 6,385 | 92 | 0.11 | 1.0 | 3 |
+| The final tree, with cheaper channels, beside a full test run | 7,033; 6,087 | 73 | 10 | 1.3 | 3 |
 
 **Wrong guess: that an order of shedding would be the cure.** By itself it gained nothing. The links' congestion delay has a half-life of 2 s, so nodes kept shedding for 6 s after the queue had gone.
 And a shed player of the load generator makes three connections per `Retry-After`, which at these bitrates is about half of what it costs while it plays. Shedding is only the way back from an overshoot.

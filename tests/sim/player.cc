@@ -132,7 +132,7 @@ void Player::check_timeout(Kind kind, std::uint64_t request_number) {
 
 void Player::handle_failure(Kind kind, const ViewerResponse& response) {
   if (kind != Kind::kJoin) {
-    std::ranges::rotate(pathways_, pathways_.begin() + 1);
+    std::rotate(pathways_.begin(), pathways_.begin() + 1, pathways_.end());
     if (++failure_count_ == 1) return reload_playlist();
   } else if (response.status != 0 && !pathways_.empty()) {
     failure_count_ = 0;  // It keeps its variants.
