@@ -53,6 +53,17 @@ TEST_F(LadderTest, LastChunkWaitsOnlyBrieflyForSlowerRendition) {
   EXPECT_THAT(times, ElementsAre(times[0], times[0] + 10ms, times[0] + 10ms));
 }
 
+TEST_F(LadderTest, LostDatagramsDoNotDelayEndOfSegment) {
+  frame_cost_us = 40'000;
+  start_ladder(10ms);
+  send_frames(2 * kFps - 1);
+  drop_filter = [record_times = drop_filter](const NodeId& source, const SendMessage& send) {
+    return record_times(source, send) || (send.destination == "x" && send.lane == Lane::kDatagram);
+  };
+  send_frames(1);
+  EXPECT_EQ(send_times[0].size(), 3);
+}
+
 TEST_F(LadderTest, HungRenditionDelaysChunkOfAnotherByLessThanItsBatch) {
   frame_cost_us = 15'000;
   start_ladder(10ms);

@@ -52,6 +52,7 @@ Learners find_learners(const pb::ChannelConfig& config, const ReplicaLogs& logs,
   learners.is_awaited |= has_replica_learners;
   if (has_replica_learners) learners.replicas = get_members(config.membership());
   if (number != kFrameLog) return learners;
+  learners.ends_segment = records.get_state(tail.index).frames().segment_frame_count() == 0;
   for (LogNumber reader_log = kSourceLog; reader_log < logs.size(); ++reader_log) {
     const LeaseGrantor& lease = logs[reader_log]->get_lease();
     const NodeId& holder = lease.get_fence().holder();

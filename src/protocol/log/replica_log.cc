@@ -247,7 +247,10 @@ void ReplicaLog::send_append_reply(const NodeId& writer, Epoch epoch,
     reply_timer_.schedule_by(context_.get_time() + max_delay);
   }
   for (const NodeId& replica : learners.replicas) wal.send_after_sync(replica, notice, lane);
-  for (const NodeId& primary : learners.primaries) wal.send_after_sync(primary, notice, lane);
+  // The writer probes only for its own acknowledgements, and not for the copies.
+  for (const NodeId& primary : learners.primaries) {
+    wal.send_after_sync(primary, notice, learners.ends_segment ? Lane::kStream : lane);
+  }
 }
 
 void ReplicaLog::send_held_reply() {

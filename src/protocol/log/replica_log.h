@@ -21,6 +21,7 @@ struct Learners {
   std::vector<NodeId> replicas;   // Set if the commit changes a playlist, or ends a session.
   std::vector<NodeId> primaries;  // Set for the frame log.
   bool is_awaited = false;        // A late commit would delay a segment or a part.
+  bool ends_segment = false;      // No record follows soon that would show primaries the commit.
   bool has_readers = false;       // This replica pushes the log's records to some node.
 };
 
