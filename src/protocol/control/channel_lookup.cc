@@ -81,7 +81,10 @@ void ChannelLookup::handle_tick() {
 
 bool ChannelLookup::is_initialized(const std::string& name) const {
   const pb::ChannelConfig* config = context_.get_directory().find_channel(name);
-  return config != nullptr && config->initialized();
+  if (config == nullptr || !config->initialized()) return false;
+  // If the id has passed to an archive, the directory lacks the channel's next generation.
+  const pb::ChannelConfig* owner = context_.get_directory().find_channel(config->id());
+  return owner != nullptr && owner->name() == name;
 }
 
 void ChannelLookup::send_request(const std::string& name, Lookup& lookup) {

@@ -86,8 +86,10 @@ bool ReplicaLifecycle::handle_config(const pb::ChannelConfig& config) {
   // The directory is saved later. A rebuilt store must learn that this generation has issued
   // segment numbers, so the header precedes its first record.
   const bool starts_generation = config.initialized() && !config_.initialized();
+  // Likewise, a restarted replica must not admit a publisher after the generation's final end.
+  const bool retires_generation = is_retired_generation(config) && !is_retired_generation(config_);
   config_ = config;
-  if (is_unchanged && starts_generation) write_header();
+  if (is_unchanged && (starts_generation || retires_generation)) write_header();
   if (becomes_intact) {
     intact_ = true;
     state_entry_number_ = environment_.wal.get_last_entry_number() + 1;

@@ -167,9 +167,6 @@ void Directory::update_archives(const pb::ChannelConfig& config) {
     const pb::ChannelConfig archive_config = create_archive_config(config, archive);
     replace_channel(archive_config);
     update_merge_archives(archive_config);
-    // An entry of this version may have arrived before the configuration that it replaces.
-    const std::string name = config.name() + '@' + std::to_string(archive.generation());
-    if (find_channel(name) != nullptr) channels_by_id_[archive.id()] = &channels_.at(name);
   }
   if (is_valid_name(config.name())) update_merge_archives(config);
   // An archive with a lower version is one that `config` no longer lists.
@@ -215,7 +212,11 @@ bool Directory::replace_channel(const pb::ChannelConfig& config, const SharedByt
   policy_store_->count_channel(config, 1);
   if (is_stored) checksum_ += compute_checksum(config);
   entry->second.set_message(config, bytes);
-  if (!config.deleted()) channels_by_id_[config.id()] = &entry->second;
+  // An archive's entry may arrive before an outdated entry of its channel, which has the same id.
+  const pb::ChannelConfig* owner = find_channel(config.id());
+  if (!config.deleted() && (owner == nullptr || owner->version() <= config.version())) {
+    channels_by_id_[config.id()] = &entry->second;
+  }
   ++channel_change_count_;
   highest_version_ = std::max(highest_version_, config.version());
   changed_channels_.insert(config.id());
