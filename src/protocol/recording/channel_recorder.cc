@@ -4,7 +4,7 @@
 #include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "core/channel.h"
 #include "core/error.h"
@@ -33,6 +33,8 @@ void ChannelRecorder::advance_recordings() {
       if (entry.state < pb::RECORDING_STATE_STOPPED) ensure_broadcast(id);
     }
   }
+  // The catalog of a running request omits the segments that its recorders knew.
+  if (!is_polling_) replace_obsolete_broadcasts();
   std::size_t running_count = 0;
   for (const auto& [key, broadcast] : broadcasts_) {
     running_count += broadcast.get_copier().count_running();
@@ -67,9 +69,18 @@ BroadcastRecorder& ChannelRecorder::ensure_broadcast(const std::string& id) {
       .first->second;
 }
 
+void ChannelRecorder::replace_obsolete_broadcasts() {
+  for (auto entry = broadcasts_.begin(); entry != broadcasts_.end(); ++entry) {
+    if (!entry->second.is_obsolete()) continue;
+    const auto key = entry->first;
+    entry = broadcasts_.try_emplace(broadcasts_.erase(entry), key, context_, mesh_, index_,
+                                    key.second, on_change_);
+  }
+}
+
 std::string ChannelRecorder::format_known_sequences() const {
   std::string query;
-  for (const pb::Catalog::Broadcast& broadcast : std::views::reverse(catalog_.broadcasts())) {
+  for (const pb::Catalog::Broadcast& broadcast : boost::adaptors::reverse(catalog_.broadcasts())) {
     const auto recorder = broadcasts_.find({broadcast.id().size(), broadcast.id()});
     for (const pb::Catalog::Playlist& playlist : broadcast.playlists()) {
       if (query.size() > kMaxQuerySize) return query;
