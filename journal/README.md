@@ -32,6 +32,8 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Queues by class, and credit for the bulk lane](receiver-backlog.md)
 - [Slow hosts](slow-hosts.md)
 - [A queue that every node shares](shared-congestion.md)
+- [Rounds that share their syncs and packets](shared-rounds.md)
+- [Two lost notices delayed a segment by a whole batch](bug-lost-notices-delay-segment.md)
 
 ## Storage
 
@@ -57,6 +59,7 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Encoder pool and synthetic checkpoints](encoder-pool.md)
 - [Shedding encoders by priority](encoder-priority.md)
 - [Transcoding on demand](on-demand-transcoding.md)
+- [Ad cues and timed metadata](cues.md)
 
 ## Delivery
 
@@ -96,6 +99,9 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [The relay's messages: a late barrier, and the cost of polling](relay-messages.md)
 - [Redirecting to a returned rendition](rendition-redirect.md)
 - [Signed playback](signed-playback.md)
+- [Cheaper delivery: replicas as members, and sixty roots](flat-tree.md)
+- [Limits on the audience behind a shared queue](audience-limit.md)
+- [Recording and clips](recording.md)
 
 ## Control plane
 
@@ -110,6 +116,8 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [The control plane for 100,000 channels](control-plane-scale.md)
 - [Placement: one node per ladder, zones, and budgets for what is on air](zones-and-budgets.md)
 - [Updating a channel](channel-updates.md)
+- [Events and webhooks](events.md)
+- [30,000 channels and the loss of a zone](next-target.md)
 
 ## Security
 
@@ -154,6 +162,13 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Testing channel updates, signed playback and on-demand transcoding](testing-channels-and-access.md)
 
 [Checks of the integrated 0.3.0 code](release-checks.md) has the runs of whole scenarios, and the defects that they found.
+- [Which packets cross between hosts](packets-between-hosts.md)
+- [The whole fleet, with cheaper channels and relays](full-size-cheaper.md)
+- [A tenth of the next target, on real hosts](next-target-on-real-hosts.md)
+- [Which checks became weaker after 0.4.0](review-of-changed-checks.md)
+- [New seeds after the merge of six changes](seeds-after-merges.md)
+- [Testing events and webhooks](testing-events.md)
+- [Testing cues, recordings and clips](testing-cues-and-recording.md)
 
 ## Bugs
 

@@ -34,3 +34,17 @@ A capture on the hosts' interface did not give the kinds of packets, so these sh
 ## The same hosts with cheaper channels, relays and admission
 
 One machine has no shared packet limit of this kind. Do this round's changes lower the cost per host, and does `tenth_size_overload` then shed instead of collapsing? Is four cores per host enough for the surge?
+
+`tenth_size_overload` at d4123fd1, one run on 24 servers of six cores, from which the hypervisor withheld 12%. The first column is [run C](overload-on-real-hosts.md), on other VMs.
+
+| | Before | Now |
+| --- | --- | --- |
+| Playing, of 238,000 | 201,000, and then about 900 | All |
+| Peer packets/s at the peak | 133,000 | 93,000 |
+| Wakeups/s of log; write-ahead log; delivery; viewer threads | 107,000; 57,000; 71,000; 113,000 | 75,000; 29,000; 50,000; 91,000 |
+| Median host busy with 118,000 viewers | 72% | 57% |
+| Segment delay p99; failover delay p99; its maximum, ms | 328; 951; 1,146 | 296; 883; 1,059 |
+| Startup p99, ms | 1,068 | 1,027 |
+| Violations; refused joins | 3; 0.0015% | 2; 0.02% |
+
+It does not pass, and it no longer overloads these hosts, so it does not answer whether they shed. [The full size](full-size-cheaper.md) does. Four cores per host were not run.
