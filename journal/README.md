@@ -172,7 +172,7 @@ One entry per design decision: the problem, each option with its figures, and wh
 
 ## Bugs
 
-One entry per bug: who found it, its cause, the fix and its test. The [known issues](../README.md#known-issues) are those that remain.
+One entry per bug: who found it, its cause, the fix and its test. The [known issues](../docs/known-issues.md) are those that remain.
 
 - [An abandoned `HELLO` fenced a live publisher](bug-abandoned-srt-caller-fences-publisher.md)
 - [After a merge and an aborted replacement, a channel with two intact disks did not resume](bug-aborted-replacement-after-merge-stalls.md)
@@ -190,6 +190,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [A publisher's backlog dropped frames from transcoded renditions](bug-backlog-renames-renditions.md)
 - [A confirmed backup reverted at a power loss](bug-backup-lost-at-power-loss.md)
 - [A backup omitted a confirmed revocation](bug-backup-omits-revocations.md)
+- [A page that was opened before the broadcast could keep a short buffer](bug-early-page-keeps-short-buffer.md)
 - [A timestamp jump with B-frames destroyed the transcoded video](bug-bframe-timestamp-jump.md)
 - [A blocking reload got another viewer's timeout](bug-blocking-reload-early-503.md)
 - [A cached segment was served after `channel delete`](bug-cache-serves-deleted-segment.md)

@@ -53,7 +53,7 @@ Servers by the mean `vmesh_congestion_delay_seconds` of their nodes, from 85 to 
 
 1. Replicas on slow hosts.
 2. Streams that outlive an overload, and the 8,800 moves for a `degraded_link` when all links are congested.
-3. The goal of 1,000 cores: the servers' processes and kernels used 880 at the peak, without what the hypervisor withheld. Viewers' own TCP packets and steering polls are 60% of all packets.
+3. The goal of 1,000 cores: the servers' processes and kernels used 840 at the peak, without what the hypervisor withheld. 60% of all packets are not the peers': viewers' requests, steering polls and broadcasts.
 
 ## Where the time goes
 

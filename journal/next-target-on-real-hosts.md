@@ -29,3 +29,5 @@ The first run collapsed because cold channels started their ladders. With that f
 - **A collapsed before the raid,** because [delay started ladders](next-target.md#delay-started-ladders-which-added-delay). Its P6 reports are for segments that viewers got and no probe did, so they could not be compared.
 - **B's tail is one generator's.** That VM had 19% steal, and sent 9,200 packets a second where the other five sent 16,600. All 150 listed reports of P3, P7 and P9 name its channels.
   The checker called the run valid: it sees a generator that runs late, but not one whose packets queue.
+
+Run C repeats B with twelve generators, to ask what the fleet itself does in the zone's loss.
