@@ -16,14 +16,31 @@ Reading the code for the first fix showed three more ways to the same result. Ea
 - A second recorder could pass the old revision before the first looked again. For both cases, the head now has a random `incarnation`.
 - The new directory began at revision 1, so `broadcasts.json` kept the old state. Revisions now continue from that entry.
 
-`BANDWIDTH` and `FRAME-RATE` of a clip, and whether its source counts as aligned, still come from the live window: the history has no sizes or keyframes.
+`BANDWIDTH` and `FRAME-RATE` of a clip still come from the live window: the history has no sizes.
 
-## Open
+## A clip that started inside a GOP
 
-| Bug | Why it stays |
+A clip of only the source, with a GOP of 8.3 s, answered 200 and had no picture in 6 s. The history records no keyframes.
+
+| Option | Result |
 | --- | --- |
-| A clip of only the source, with a GOP of 8.3 s, had no picture in 6 s (`video/clip-starts-inside-gop`) | It must start at the previous keyframe, which the history does not record. That changes a stored and replicated message. A fixed margin would lengthen every such clip, and still miss longer GOPs |
-| A break whose end is in a `lost` gap never gets `EXT-X-CUE-IN` (`video/recording-gap-leaves-break-open`) | The gap is reported, and the break has its planned duration |
+| Record keyframes in the history | Exact, but it changes a stored and replicated message |
+| Start earlier by the GOP's known length | Only the last interval is known, and scene cuts vary it |
+| Start earlier by the longest accepted GOP, 20 s | Chosen. It stops sooner at a discontinuity, or at a segment of the window that starts with a keyframe. If it reaches the retention's start, the answer is 410 with the cause |
+| Also add `EXT-X-START` at the requested time | Rejected. With `startPosition` there, hls.js loaded no earlier segment, and decoded 16 of 38 pictures in its first 3.8 s |
+
+The reproduction now gets all 242 pictures from the previous keyframe on. With a lead-in whose first 6.6 s have no keyframe, hls.js, Shaka and video.js in Chromium played through it without a stall, and showed pictures from that keyframe (one run each; Safari is untested).
+
+A segment of the history counts as aligned if the window has at least two of its discontinuity sequence, and all of those start with a keyframe. This has a cost and two limits:
+
+- Before the last discontinuity, an aligned source is treated as unaligned. Such a clip omits the source, or has a needless lead-in. Otherwise the fault would return for whoever corrects the encoder's interval and reconnects.
+- A source that was unaligned, and became aligned without a discontinuity, gets no lead-in.
+- A pause of the video does not count towards the GOP's limit, and an intra refresh needs up to two periods. Either can exceed the lead-in.
+
+## A break that ended in a lost gap
+
+Its `EXT-X-CUE-IN` was on a segment that no recorder had. The playlist now has that tag after a gap if the segment before it is in a break, and the one after it neither continues nor ends one. No stored record changes.
+The break's real end is unknown, so its `EXT-X-DATERANGE` gets no `DURATION`. If another break began in the same gap and continues after it, one `EXT-X-CUE-IN` ends both.
 
 ## What held
 

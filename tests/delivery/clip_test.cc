@@ -37,9 +37,10 @@ class ClipTest : public testing::Test {
       info.set_sequence(sequence);
       info.set_duration_us(2'000'000);
       info.set_input_time_ms(kStartTimeMs + 2000 * static_cast<std::int64_t>(sequence));
+      info.set_discontinuity_sequence(sequence >= second_session_sequence ? 1 : 0);
       if (get_config) {
         info.mutable_media()->set_unix_time_ms(info.input_time_ms());
-        info.mutable_media()->set_independent(true);
+        info.mutable_media()->set_independent(sequence % keyframe_segment_interval == 0);
         *info.mutable_media()->mutable_config() = get_config(sequence);
       }
       if (sequence + 6 < end) {
@@ -50,6 +51,20 @@ class ClipTest : public testing::Test {
     }
     if (number == kSourceLog) broadcasts.emplace_back();
     broadcasts.back().playlists.push_back({&config, number, &live_edge});
+  }
+
+  // Replaces the playlists with a source of 40 segments, whose window starts at 34.
+  void create_video_source() {
+    config.set_codec(pb::CODEC_H264);
+    get_config = [](Sequence) {
+      pb::MediaConfig media;
+      media.mutable_video()->set_avc_decoder_configuration(std::string{1, 100, 0, 31});
+      media.mutable_video()->set_width(1280);
+      media.mutable_video()->set_height(720);
+      return media;
+    };
+    broadcasts.clear();
+    add_playlist(kSourceLog, 0, 0, 40);
   }
 
   [[nodiscard]] std::string join_clip(std::int64_t start_s, std::int64_t end_s) const {
@@ -66,6 +81,8 @@ class ClipTest : public testing::Test {
 
   pb::ChannelConfig config;
   std::function<pb::MediaConfig(Sequence)> get_config;  // Empty for synthetic segments.
+  std::uint64_t keyframe_segment_interval = 1;
+  Sequence second_session_sequence = 1000;
   std::deque<pb::LiveEdge> live_edges;
   std::vector<RetainedBroadcast> broadcasts;
 };
@@ -105,6 +122,42 @@ TEST_F(ClipTest, DescribesItsOwnPicturesAfterLaterSessionWithoutVideo) {
   EXPECT_THAT(join_clip(0, 40), HasSubstr("1920x1080\nsource/"));
   EXPECT_THAT(join_clip(10, 20), HasSubstr("1280x720\nsource/"));
   EXPECT_THAT(join_clip(20, 40), Not(HasSubstr("source/")));
+}
+
+TEST_F(ClipTest, StartsUnalignedSourceEarlyEnoughForItsKeyframe) {
+  keyframe_segment_interval = 5;
+  create_video_source();
+  EXPECT_THAT(join_clip(42, 46), EndsWith("\nsource/playlist.m3u8?clip=10-22\n"));
+  EXPECT_THAT(join_clip(6, 8), EndsWith("clip=0-3\n"));
+  EXPECT_THAT(join_clip(74, 78), EndsWith("clip=35-38\n"));
+  keyframe_segment_interval = 1;
+  add_playlist(2, 0, 0, 40);
+  EXPECT_THAT(join_clip(42, 46),
+              AllOf(EndsWith("720p/playlist.m3u8?clip=21-22\n"), Not(HasSubstr("source/"))));
+}
+
+TEST_F(ClipTest, InfersAlignmentOnlyWithinDiscontinuitySequenceOfWindow) {
+  second_session_sequence = 20;
+  create_video_source();
+  EXPECT_THAT(join_clip(50, 54), EndsWith("clip=25-26\n"));
+  EXPECT_THAT(join_clip(30, 34), EndsWith("clip=4-16\n"));
+  add_playlist(2, 0, 0, 40);
+  EXPECT_THAT(join_clip(50, 54), HasSubstr("source/playlist.m3u8?clip=25-26\n"));
+  EXPECT_THAT(join_clip(30, 34), AllOf(EndsWith("clip=15-16\n"), Not(HasSubstr("source/"))));
+  keyframe_segment_interval = 5;
+  create_video_source();
+  EXPECT_THAT(join_clip(46, 50), EndsWith("clip=20-24\n"));
+}
+
+TEST_F(ClipTest, RefusesUnalignedSourceWhoseKeyframeMayHaveExpired) {
+  keyframe_segment_interval = 100;
+  create_video_source();
+  broadcasts[0].playlists[0].retention_floor = 5;
+  EXPECT_THAT(join_clip(30, 34), AllOf(HasSubstr("clip_expired"), HasSubstr("keyframe before"),
+                                       HasSubstr("08:00:32.000Z")));
+  EXPECT_THAT(join_clip(32, 34), EndsWith("clip=5-16\n"));
+  broadcasts[0].playlists[0].retention_floor = 30;
+  EXPECT_THAT(join_clip(70, 74), HasSubstr("keyframe interval"));
 }
 
 TEST_F(ClipTest, RefusesExpiredStartInsteadOfShorteningClip) {

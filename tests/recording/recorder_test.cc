@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "core/overloaded.h"
 #include "core/rendition_names.h"
@@ -240,6 +241,30 @@ TEST_F(RecorderTest, ReportsSegmentsThatExpiredWhileItWasAway) {
   EXPECT_EQ(get_summary()["gaps"], Json::parse(R"([
       {"rendition": "source", "first_sequence": 1, "segment_count": 19, "cause": "lost"}])"));
   EXPECT_EQ(count_events("recording_gap"), 1);
+}
+
+TEST_F(RecorderTest, EndsBreakOnceWhereverItsEndLiesRelativeToLostGap) {
+  has_dates = true;
+  // Each recorded segment is followed by 9 lost ones. Breaks end in a gap, at a gap's end, in the
+  // second gap that they reach, and in a gap at whose end the next one starts.
+  for (const auto& [start, end] : {std::pair(0, 5), {20, 30}, {40, 55}, {70, 75}, {80, 85}}) {
+    pb::AdBreak& ad_break = *source.add_ad_breaks();
+    ad_break.set_id(std::to_string(start));
+    ad_break.set_start_sequence(start);
+    ad_break.set_end_sequence(end);
+  }
+  for (floor = 0; floor <= 90; floor = floor + 10) {
+    add_segments(source, floor == 0 ? 1 : 10);
+    has_ended = floor == 90;
+    run_for(5s);
+  }
+  std::string markers;
+  std::istringstream lines(get_entries("source"));
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("#EXT-X-CUE-")) markers += line.substr(11, line.find(':') - 11) + ' ';
+    if (line.ends_with(".seg")) markers += line.substr(0, line.find('.')) + ' ';
+  }
+  EXPECT_EQ(markers, "OUT 0 IN 10 OUT 20 IN 30 OUT 40 OUT-CONT 50 IN 60 OUT 70 IN OUT 80 IN 90 ");
 }
 
 TEST_F(RecorderTest, ClosesAndReportsBroadcastThatExpiredWhileItWasAway) {

@@ -9,6 +9,7 @@
 
 #include "codec/media_config.h"
 #include "core/error.h"
+#include "core/gop_limit.h"
 #include "core/ingest_protocol.h"
 #include "ingest/frame_rate.h"
 #include "ingest/pacer.h"
@@ -40,8 +41,7 @@ constexpr std::int64_t kMaxGapDuration = 30 * kTicksPerSecond;
 // A gap moves the dates no further ahead of the wall clock, so the pacer delays no frame for it.
 constexpr std::int64_t kMaxGapLeadMs =
     Pacer::kMaxLead / 1ms - kSegmentDuration / kTicksPerMillisecond;
-// A takeover decodes the GOP again, from the replicas' memory.
-constexpr std::int64_t kMaxGopDuration = 20 * kTicksPerSecond;
+constexpr std::int64_t kMaxGopDuration = kMaxGopSeconds * kTicksPerSecond;
 constexpr std::uint64_t kMaxGopByteCount = 48 << 20;
 // Checkpoints list the samples of the segment in progress.
 constexpr std::uint32_t kMaxSegmentSampleCount = 1024;

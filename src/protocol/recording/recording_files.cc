@@ -52,7 +52,11 @@ Timeline create_timeline(const Recording& recording) {
       timeline.push_back(&segment);
     }
     std::ranges::inplace_merge(timeline, timeline.begin() + size, {}, &Segment::sequence);
-    timeline.erase(std::ranges::unique(timeline, {}, &Segment::sequence).begin(), timeline.end());
+    const auto has_same_sequence = [](const Segment* left, const Segment* right) {
+      return left->sequence == right->sequence;
+    };
+    timeline.erase(std::unique(timeline.begin(), timeline.end(), has_same_sequence),
+                   timeline.end());
   }
   return timeline;
 }
@@ -64,6 +68,16 @@ void append_tags(std::string& text, std::string_view tags, std::set<std::string_
     tags.remove_prefix(line.size());
     if (!line.starts_with("#EXT-X-DATERANGE:") || ranges.insert(line).second) text += line;
   }
+}
+
+// True if an ad break includes `previous`, and `next` neither continues nor ends one. Then the
+// segment with its EXT-X-CUE-IN is lost.
+bool lacks_cue_in(const Segment& previous, const Segment& next) {
+  const auto has_tag = [](const Segment& segment, std::string_view prefix) {
+    return segment.tags.find(prefix) != std::string::npos;
+  };
+  return has_tag(previous, "#EXT-X-CUE-OUT") && !has_tag(next, "#EXT-X-CUE-OUT-CONT") &&
+         !has_tag(next, "#EXT-X-CUE-IN");
 }
 
 // Requires that `segments` has one below `end`.
@@ -97,6 +111,10 @@ std::string format_entries(const Timeline& timeline, const Recording::Segments& 
       text += fmt::format("#EXT-X-PROGRAM-DATE-TIME:{}\n", format_rfc3339(next_time_ms));
     }
     next_time_ms += segment.duration_ms;
+    if (previous != nullptr && reference->sequence != previous->sequence + 1 &&
+        lacks_cue_in(*previous, segment)) {
+      text += "#EXT-X-CUE-IN\n";
+    }
     append_tags(text, segment.tags, date_ranges);
     if (is_gap) text += "#EXT-X-GAP\n";
     text += delivery::format_duration_tag(1000 * segment.duration_ms);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/channel.h"
+#include "core/gop_limit.h"
 #include "core/playback.h"
 #include "core/rendition_names.h"
 #include "core/rfc3339.h"
@@ -14,6 +15,9 @@
 
 namespace vmesh::delivery {
 namespace {
+
+// The extra second covers the tolerance of ingest, and the rounding of times.
+constexpr std::int64_t kMaxLeadInMs = std::int64_t{kMaxGopSeconds + 1} * 1000;
 
 // Consecutive segments of one broadcast.
 struct Selection {
@@ -39,10 +43,52 @@ ViewerResponse create_expired(const ViewerRequest& request, std::string_view det
       fmt::format("the clip starts before the retention period{}", detail));
 }
 
+std::string format_variant(const Variant& variant, Sequence first, Sequence last) {
+  return fmt::format("#EXT-X-STREAM-INF:BANDWIDTH={}{}\n{}/playlist.m3u8?{}={}-{}\n",
+                     variant.bandwidth_bps, variant.attributes, variant.name, kClipParameterName,
+                     first, last);
+}
+
+// Returns the last segment from which `times` certainly include the keyframe of `first`'s first
+// picture, or nothing if they begin too late.
+std::optional<Sequence> find_decoding_start(const std::vector<SegmentTime>& times, Sequence first) {
+  auto time = std::ranges::lower_bound(times, first, {}, &SegmentTime::sequence);
+  for (std::int64_t lead_in_ms = 0; time->may_continue_gop && lead_in_ms < kMaxLeadInMs;
+       lead_in_ms += time->end_ms - time->start_ms) {
+    if (time == times.begin()) return std::nullopt;
+    --time;
+  }
+  return time->sequence;
+}
+
+// Unlike those of a transcoded rendition, the source's segments can start inside a GOP.
+ViewerResponse create_source_variant(const ViewerRequest& request, const Selection& selection) {
+  const RetainedPlaylist& source = selection.broadcast->playlists.front();
+  std::vector<SegmentTime> times = list_segment_times(*source.live_edge);
+  const Sequence first_retained = get_first_retained(source);
+  std::erase_if(times, [&](const SegmentTime& time) { return time.sequence < first_retained; });
+  if (const auto first = find_decoding_start(times, selection.first.sequence)) {
+    const Sequence last = selection.last.sequence;
+    const Variant variant =
+        describe_retained_variant(*selection.broadcast, source, *first, last + 1).variant;
+    return create_text_response(request, "#EXTM3U\n" + format_variant(variant, *first, last));
+  }
+  const auto earliest = std::ranges::find_if(times, [&](const SegmentTime& time) {
+    return find_decoding_start(times, time.sequence).has_value();
+  });
+  return create_error_response(
+      request, kStatusGone, "clip_expired",
+      fmt::format(
+          "only the source has the clip, and the keyframe before start may have expired; {}",
+          earliest == times.end()
+              ? "set the encoder's keyframe interval to 2 s"
+              : "expected start at " + format_rfc3339(earliest->start_ms) + " or later"));
+}
+
 ViewerResponse create_variants(const ViewerRequest& request, const Selection& selection) {
   const Sequence end = selection.last.sequence + 1;
-  std::string offered;
-  std::string others;  // For an input that players cannot switch from, and no transcoded rendition.
+  std::string text = "#EXTM3U\n";
+  bool has_transcoded_variant = false;
   for (const RetainedPlaylist& playlist : selection.broadcast->playlists) {
     const pb::LiveEdge& live_edge = *playlist.live_edge;
     if (get_first_retained(playlist) > selection.first.sequence ||
@@ -51,12 +97,13 @@ ViewerResponse create_variants(const ViewerRequest& request, const Selection& se
     }
     const auto [variant, is_offered] =
         describe_retained_variant(*selection.broadcast, playlist, selection.first.sequence, end);
-    (is_offered ? offered : others) +=
-        fmt::format("#EXT-X-STREAM-INF:BANDWIDTH={}{}\n{}/playlist.m3u8?{}={}-{}\n",
-                    variant.bandwidth_bps, variant.attributes, variant.name, kClipParameterName,
-                    selection.first.sequence, selection.last.sequence);
+    if (!is_offered || (playlist.number == kSourceLog && selection.first.may_continue_gop))
+      continue;
+    text += format_variant(variant, selection.first.sequence, selection.last.sequence);
+    has_transcoded_variant |= playlist.number != kSourceLog;
   }
-  return create_text_response(request, "#EXTM3U\n" + (offered.empty() ? others : offered));
+  return has_transcoded_variant ? create_text_response(request, std::move(text))
+                                : create_source_variant(request, selection);
 }
 
 // Renditions save a segment at slightly different times. Returns the end of what all have saved,

@@ -7,6 +7,7 @@
 #include <iterator>
 #include <vector>
 
+#include "codec/placeholder_tracks.h"
 #include "core/channel.h"
 #include "delivery/serving/cue_tags.h"
 #include "delivery/serving/playlist.h"
@@ -50,6 +51,20 @@ log::History create_full_history(const pb::LiveEdge& live_edge) {
   log::History history = live_edge.history();
   for (const pb::SegmentInfo& info : live_edge.window()) log::append_to_history(history, info);
   return history;
+}
+
+// The history records no keyframes. Its segments count as aligned if the window has several of the
+// same discontinuity sequence, and each of those starts with a keyframe.
+bool starts_with_keyframe(const pb::LiveEdge& live_edge, Sequence sequence, const Entry& entry) {
+  int segment_count = 0;
+  bool is_aligned = true;
+  for (const pb::SegmentInfo& info : live_edge.window()) {
+    if (info.sequence() == sequence) return info.media().independent();
+    if (info.discontinuity_sequence() != entry.discontinuity_sequence) continue;
+    ++segment_count;
+    is_aligned &= info.media().independent();
+  }
+  return is_aligned && segment_count > 1;
 }
 
 // Returns null if the result would not be smaller.
@@ -144,7 +159,16 @@ std::vector<SegmentTime> list_segment_times(const pb::LiveEdge& live_edge) {
     if (next_date_us == 0 && entry->span->input_time_us() == 0) continue;
     const std::int64_t start_us =
         next_date_us != 0 ? next_date_us : entry->span->input_time_us() + entry->date_us;
-    times.push_back({sequence, start_us / 1000, (start_us + entry->duration_us) / 1000});
+    const auto previous = std::next(entry);
+    const bool follows_discontinuity =
+        previous == entries.rend()
+            ? sequence == live_edge.first_sequence()
+            : previous->discontinuity_sequence != entry->discontinuity_sequence;
+    const bool may_continue_gop =
+        entry->config != nullptr && codec::has_input_video(*entry->config) &&
+        !follows_discontinuity && !starts_with_keyframe(live_edge, sequence, *entry);
+    times.push_back(
+        {sequence, start_us / 1000, (start_us + entry->duration_us) / 1000, may_continue_gop});
   }
   std::ranges::reverse(times);
   return times;

@@ -26,6 +26,7 @@ struct SegmentTime {
   Sequence sequence = 0;
   std::int64_t start_ms = 0;  // Unix time.
   std::int64_t end_ms = 0;
+  bool may_continue_gop = false;  // Its first pictures may need the segment before it.
 };
 
 // Of the history and the window. Omits synthetic segments of release 0.4.0, which have no time.
