@@ -116,9 +116,10 @@ void ChannelObserver::repeat_history(const log::ChannelReplica& replica) {
   const pb::SessionHistory history =
       derive_committed_history(replica.get_logs()[kFrameLog]->get_records());
   header_.set_dropped_number(std::max(header_.dropped_number(), history.dropped_number()));
-  // A store without the degradation would drop its recovery, for which consumers wait.
-  if (auto degradation = std::exchange(stored_degradation_, {}))
-    events_.push_front(std::move(*degradation));
+  // A consumer may have seen the degradation but not its recovery, and a store without the
+  // degradation would drop that recovery.
+  events_.insert(events_.begin(), stored_health_events_.begin(), stored_health_events_.end());
+  stored_health_events_.clear();
   const auto& events = history.events();
   events_.insert(events_.begin(), events.begin(),
                  std::ranges::upper_bound(events, stored_number_, {}, &Event::number));
@@ -155,9 +156,11 @@ void ChannelObserver::handle_confirmation(std::uint64_t end_index) {
     const Event& event = events_.front();
     stored_number_ = std::max(stored_number_, event.number());
     if (event.type() == Event::TYPE_CHANNEL_DEGRADED) {
-      stored_degradation_ = event;
+      stored_health_events_ = {event};
+    } else if (event.type() == Event::TYPE_CHANNEL_RECOVERED) {
+      stored_health_events_.push_back(event);
     } else if (event.type() != Event::TYPE_PUBLISHER_REFUSED) {
-      stored_degradation_.reset();
+      stored_health_events_.clear();
     }
   }
 }

@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "delivery/relay/token_bucket.h"
 #include "events/event_types.h"
@@ -50,8 +51,8 @@ class ChannelObserver {
   bool is_open_ = false;         // At observed_commit_.
   pb::ChannelEvent last_event_;  // With a number.
   std::uint64_t stored_number_ = 0;
-  // The last confirmed event, apart from refusals, if it is a degradation.
-  std::optional<pb::ChannelEvent> stored_degradation_;
+  // The open session's last confirmed degradation, and its recovery.
+  std::vector<pb::ChannelEvent> stored_health_events_;
   bool is_degraded_ = false;  // As last queued for this session and era.
   bool has_problem_ = false;
   MonotonicTime problem_change_time_;
