@@ -11,7 +11,7 @@ from support.waiting import wait_until
 
 REPOSITORY = Path(__file__).parents[2]
 
-FIXED_LABELS = {"event", "cause", "le", "kind", "thread", "action", "trigger"}
+FIXED_LABELS = {"event", "cause", "le", "kind", "thread", "action", "trigger", "result"}
 
 
 def test_drained_and_terminated_nodes_hand_over_their_work(cluster, stream):
