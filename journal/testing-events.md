@@ -39,3 +39,8 @@ Not tested: `cpu_overload` and `rendition_lagging`, a full ring, and over 512 ev
 | A consumer that was told of a restore may lack earlier events | Without it, 7 of 200 lifecycle seeds fail. In each, only the webhook that fails half of its requests lacks an event, of a short session that began 2 to 6 s before the restore, on a channel whose ladder changed. That is the documented loss, and a real exception to P32 |
 | A channel may stay degraded while its input lags | By the code, it uses the product's threshold and the replica's present report, so `channel show` has the problem too. It cannot detect a wrong measurement of the lag |
 | Liveness limits are cleared before the last check | It hides nothing: those runs used to end at that point |
+
+## A recovery that a restore lost
+
+After later merges, `vmesh-sim --seeds 138` left a poller degraded for good. etcd was restored 0.25 s after a recovery had been stored, and before the poller's next request. Replicas repeated only a degradation without a confirmed recovery.
+They now repeat the session's last pair. Only that seed covers it, so a change of the protocol can hide it.
