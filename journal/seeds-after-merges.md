@@ -48,3 +48,4 @@ On 44032043 with the fix, unless a row says otherwise. The machine was saturated
 - `--encoder-overload --seeds 359`: publishers that were refused are admitted one after another and encode their backlogs. The last is still refused when the check's time ends.
   Whether the admission or the check's limit is wrong is not established.
 - The scripts `slow_link_delays_failover` (653, 1069) and `cpu_quota_sheds_too_long` (297) still show their bugs. `cpu_quota_moves_lease` does not: seed 93 passes, and none of 70 others violates P18.
+  After [the next change of the log](bug-lost-notices-delay-segment.md), seeds 653 and 297 pass too, so neither CPU script shows its bug.

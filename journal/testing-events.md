@@ -43,4 +43,7 @@ Not tested: `cpu_overload` and `rendition_lagging`, a full ring, and over 512 ev
 ## A recovery that a restore lost
 
 After later merges, `vmesh-sim --seeds 138` left a poller degraded for good. etcd was restored 0.25 s after a recovery had been stored, and before the poller's next request. Replicas repeated only a degradation without a confirmed recovery.
-They now repeat the session's last pair. Only that seed covers it, so a change of the protocol can hide it.
+They now repeat the session's last pair.
+
+**The first fix passed that seed and was wrong.** Its trace showed the webhook getting another replica's degradation, with a new id, and discarding the recovery, whose id it knew. The check covered only the poller.
+It now covers the reliable webhook too, and a repeated recovery is dated 1 ms later, which gives it a new id. Only that seed covers it, so a change of the protocol can hide it.

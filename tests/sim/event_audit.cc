@@ -161,7 +161,10 @@ void EventAudit::check_recovery() {
   const auto is_stuck = [&](const auto& entry) {
     return entry.second.is_degraded && !is_input_lagging(cluster_, entry.first);
   };
-  const auto has_recovered = [&] { return std::ranges::none_of(poller_.channels, is_stuck); };
+  const auto has_recovered = [&] {
+    return std::ranges::none_of(poller_.channels, is_stuck) &&
+           std::ranges::none_of(webhooks_[0].channels, is_stuck);
+  };
   require(environment_.run_until(has_recovered, kDeliveryTimeout), "P32",
           "a channel in full service stays degraded");
 }

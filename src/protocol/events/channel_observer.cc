@@ -158,7 +158,9 @@ void ChannelObserver::handle_confirmation(std::uint64_t end_index) {
     if (event.type() == Event::TYPE_CHANNEL_DEGRADED) {
       stored_health_events_ = {event};
     } else if (event.type() == Event::TYPE_CHANNEL_RECOVERED) {
-      stored_health_events_.push_back(event);
+      // The time gives the repetition a new id. It may follow a degradation that is new to a
+      // consumer, who would discard a known id.
+      stored_health_events_.emplace_back(event).set_unix_time_ms(event.unix_time_ms() + 1);
     } else if (event.type() != Event::TYPE_PUBLISHER_REFUSED) {
       stored_health_events_.clear();
     }
