@@ -48,3 +48,7 @@ One machine has no shared packet limit of this kind. Do this round's changes low
 | Violations; refused joins | 3; 0.0015% | 2; 0.02% |
 
 It does not pass, and it no longer overloads these hosts, so it does not answer whether they shed. [The full size](full-size-cheaper.md) does. Four cores per host were not run.
+
+## Four cores per host
+
+Do four cores per host, a tenth of the goal's 1,000, now carry the surge? The doubled audience should overload them: do they shed it, and does moving replicas off slow hosts cause churn there?
