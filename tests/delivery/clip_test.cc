@@ -110,6 +110,7 @@ TEST_F(ClipTest, DescribesItsOwnPicturesAfterLaterSessionWithoutVideo) {
   get_config = [](Sequence sequence) {
     pb::MediaConfig media;
     media.mutable_audio()->set_channel_count(2);
+    media.mutable_audio()->set_audio_specific_config("\x11\x90");
     if (sequence >= 10) return media;
     media.mutable_video()->set_avc_decoder_configuration(std::string{1, 100, 0, 31});
     media.mutable_video()->set_width(sequence < 5 ? 1920 : 1280);
