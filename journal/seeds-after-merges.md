@@ -49,3 +49,11 @@ On 44032043 with the fix, unless a row says otherwise. The machine was saturated
   Whether the admission or the check's limit is wrong is not established.
 - The scripts `slow_link_delays_failover` (653, 1069) and `cpu_quota_sheds_too_long` (297) still show their bugs. `cpu_quota_moves_lease` does not: seed 93 passes, and none of 70 others violates P18.
   After [the next change of the log](bug-lost-notices-delay-segment.md), seeds 653 and 297 pass too, so neither CPU script shows its bug.
+
+## At 37130b73
+
+300 default seeds from 5001 and 150 of `--channel-lifecycle` had one failure each. Both are open.
+
+- **Seed 5106 gets a wrong answer.** etcd was emptied, and verified while the nodes' links to the controllers flapped. It still lacked the channel 5 s later, and a `PATCH` got 404.
+  A 503 while any node has not uploaded would fix that, but would never end if a node is lost for good. It needs the rule that generations use, for nodes in two cabinets, with an end at `accept-store`.
+- **Seed 5137 stays degraded** for `no_primary`, reported 1.2 s after two replacements of the publisher. Both renditions then play for 70 s. It has no restore, and its cause was not found.
