@@ -137,9 +137,10 @@ def test_new_ladder_waits_for_the_broadcast_and_keeps_key_and_segments(cluster, 
 
 
 def test_ladders_of_an_off_air_channel_apply_at_once_and_survive_a_restart(cluster, api):
-    channel = cluster.create_channel("final")
+    channel, path = cluster.create_channel("final"), "final/720p/0.seg"
     publish_segments(cluster, channel, 1)
-    body = fetch_definitive(cluster.nodes[0], "final/720p/0.seg").body
+    wait_until(lambda: fetch_definitive(cluster.nodes[0], path).status == 200, path)
+    body = fetch_definitive(cluster.nodes[0], path).body
     for count in (8, 1, 4, 2, 5, 3, 7, 6):  # Unused generations leave no archive.
         ladder = [dict(name=f"r{index}", bitrate_bps=10_000) for index in range(count)]
         api.call("PATCH", FINAL, {"ladder": ladder})
@@ -147,7 +148,7 @@ def test_ladders_of_an_off_air_channel_apply_at_once_and_survive_a_restart(clust
     cluster.stop()
     cluster.run_command("cluster", "up")
     publish_segments(cluster, channel, 1)
-    assert fetch_definitive(cluster.nodes[1], "final/720p/0.seg").body == body
+    assert fetch_definitive(cluster.nodes[1], path).body == body
 
 
 def test_suspension_disconnects_and_refuses_a_publisher_until_it_ends(cluster, api):

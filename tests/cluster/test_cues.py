@@ -97,13 +97,14 @@ def test_requests_take_effect_once_through_failovers(cluster, channel, clip_path
     api.call("POST", "/v1/channels/missing/cues", cue, expected_status=404)
 
     generate_clip(clip_path, 100, size="256x144", fps=FPS, gop=2 * FPS)
-    main, backup, viewer = cluster.nodes[:3]
+    main = cluster.nodes[0]
     encoder = start_ffmpeg("rtmp", main, channel)
     wait_for_segments(cluster, 1)
+    primary = cluster.get_process(cluster.show_channel("final")["renditions"]["144p"]["primary"])
+    backup, viewer, *_ = (node for node in cluster.nodes[1:] if node["id"] != primary["id"])
     start_ffmpeg("rtmp", backup, channel, role="backup")
     assert api.call("POST", CUES, cue) == dict(channel="final", id=HOSTILE_TEXT)
     api.call("POST", METADATA, metadata)
-    primary = cluster.get_process(cluster.show_channel("final")["renditions"]["144p"]["primary"])
     encoder.kill()
     with cluster.inject_fault("pause", [primary]):
         wait_for_segments(cluster, 1)

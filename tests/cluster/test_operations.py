@@ -89,7 +89,7 @@ def test_every_metric_of_the_alert_rules_and_the_manual_exists(cluster, stream):
             text = cluster.fetch_metrics(process) if process["role"] != "etcd" else ""
             exported.update(re.findall(r"^vmesh_\w+", text, re.MULTILINE))
             exported.update(re.findall(r'\w+="\w+"', text))
-            fixed_series = re.sub(r"^vmesh_(link|channel)_.*", "", text, flags=re.MULTILINE)
+            fixed_series = re.sub(r"^vmesh_(link|channel|webhook)_.*", "", text, flags=re.MULTILINE)
             assert set(re.findall(r'(\w+)="', fixed_series)) <= FIXED_LABELS
         return name in exported
 
@@ -98,6 +98,8 @@ def test_every_metric_of_the_alert_rules_and_the_manual_exists(cluster, stream):
     wait_until(lambda: has_metric("vmesh_channel_input_bitrate_bps"), "the series of its input")
     broadcaster.finish()
     wait_until(lambda: has_metric("vmesh_channel_end_time_seconds"), "the series of an end")
+    cluster.run_command("webhook", "create", "https://receiver.invalid/events")
+    wait_until(lambda: has_metric("vmesh_webhook_up"), "the series of a webhook")
     rules = (REPOSITORY / "deploy/alerts.yml").read_text()
     expressions = "\n".join(re.findall(r"expr: (.*)", rules))
     assert set(re.findall(r'vmesh_\w+|(?:event|cause)="\w+"', expressions)) - exported == set()

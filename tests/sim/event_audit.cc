@@ -165,7 +165,7 @@ void EventAudit::check_recovery() {
     return std::ranges::none_of(poller_.channels, is_stuck) &&
            std::ranges::none_of(webhooks_[0].channels, is_stuck);
   };
-  require(environment_.run_until(has_recovered, kDeliveryTimeout), "P32",
+  require(environment_.run_until(has_recovered, kDeliveryTimeout), "P32 delay",
           "a channel in full service stays degraded");
 }
 

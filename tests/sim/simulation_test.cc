@@ -178,11 +178,17 @@ INSTANTIATE_TEST_SUITE_P(
 TEST_F(DefectTest, ZombiePrimaryBreaksNoSafetyPromise) {
   set_defect("zombie_primary");
   std::uint64_t rejection_count = 0;
+  std::map<std::uint64_t, std::future<RunResult>> runs;
+  std::uint64_t next_seed = 1;
   for (std::uint64_t seed = 1; seed <= kZombieSeedCount; ++seed) {
-    RunResult result = run_simulation(seed);
+    for (; next_seed < seed + kThreadCount && next_seed <= kZombieSeedCount; ++next_seed) {
+      runs[next_seed] =
+          std::async(std::launch::async, [next_seed] { return run_simulation(next_seed); });
+    }
+    RunResult result = runs[seed].get();
     // A zombie never acquires a lease again, so liveness may fail.
     EXPECT_THAT(result.violated_promise,
-                testing::AnyOf("", "P9", "P13", "P14", "P7 delay", "recovery"))
+                testing::AnyOf("", "P9", "P13", "P14", "P7 delay", "P32 delay", "recovery"))
         << format_failure(seed, result);
     rejection_count += result.event_counts["stale_append_rejected"];
   }

@@ -6,4 +6,4 @@ import sys
 from harness import check_seeds
 
 if __name__ == "__main__":
-    sys.exit(check_seeds("--jobs=1", "P32", seeds=[5137], control_seed=5136))
+    sys.exit(check_seeds("--jobs=1", "P32 delay", seeds=[5137], control_seed=5136))
