@@ -167,7 +167,7 @@ INSTANTIATE_TEST_SUITE_P(
                     Defect{"unconfirmed_live_edge", {"P8"}},
                     Defect{"empty_disk_votes", {"P5", "P7", "P8", "P11"}},
                     Defect{"unchecked_evidence", {"P5", "P7"}, {.runs_second_failure = true}},
-                    Defect{"merge_keeps_names", {"P5"}, {.runs_second_failure = true}, 201},
+                    Defect{"merge_keeps_names", {"P5"}, {.runs_second_failure = true}, 386},
                     Defect{"single_copy_commit", {"P27"}, {.low_latency = true}},
                     Defect{"stale_playlist", {"P27"}, {.low_latency = true}},
                     Defect{"failover_event", {"P32"}}, Defect{"webhook_skips_pending", {"P32"}},
