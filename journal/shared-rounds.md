@@ -87,3 +87,17 @@ The commit and lease rules did not change, so the model did not: a held acknowle
 - **Encoders** wake 62 times a second, and their results wake the log thread 21 times. Joining a ladder's results needs a timeout for a hung encoder, and was not built.
 - **CPU time follows messages more than wakeups.** The log thread's profile is flat: kernel 33%, libc 14%, protobuf 5%. At 6 Mbit/s no gain in cores was measurable.
 - **A sync wakes its thread four times** on ext4, probably because each append changes the file's size. Preallocated files were not tried.
+
+## A regression on the reference network
+
+`reference_network` cut to 62 s, with two losses and its second surge shortened to 20 s, on a quiet 32-core VM. The runs alternated, and each side used its own `vmesh-bench`.
+
+| | aeb2cc9 | 18e689d9 |
+| --- | --- | --- |
+| Segment delay p99, ms | 161, 155, 145 | 185, 206, 184 |
+| Failover delay p99, ms | 821, 760, 794 | 761, 1,075, 789 |
+| Encode stage p99, ms | 69, 65, 62 | 99, 101, 95 |
+| Commit stage: median; p99, ms | 21; 25 | 31; 42 |
+| CPU seconds of the machine | 484, 491, 476 | 389, 399, 390 |
+
+**The segment delay is over the allowed 10%.** An earlier commit had 160 to 184 ms in longer runs. The stages that grew are the log's, so the likely causes are in this entry: last chunks that wait for each other, and appends without parity. They were not measured apart, and the failover of 1,075 ms was not examined.
