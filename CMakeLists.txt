@@ -21,6 +21,11 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
 add_compile_options(
   "$<$<CXX_COMPILER_ID:GNU>:-Wno-array-bounds;-Wno-restrict;-Wno-stringop-overread>"
   "$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-tsan>")
+# Clang reports a deprecated function that libstdc++ 12 itself calls in std::stable_sort.
+add_compile_options("$<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>")
+# With this, ccache can reuse Clang's precompiled headers.
+add_compile_options("$<$<CXX_COMPILER_ID:Clang>:SHELL:-Xclang -fno-pch-timestamp>")
+add_link_options("$<$<CXX_COMPILER_ID:Clang>:-fuse-ld=lld>")
 if(VMESH_TEST_HOOKS)
   add_compile_definitions(VMESH_TEST_HOOKS)
 endif()

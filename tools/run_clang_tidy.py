@@ -17,6 +17,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+CLANG_TIDY = "clang-tidy-22"
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 CACHE_DIRECTORY = (
     Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "vmesh" / "clang-tidy"
@@ -31,7 +32,7 @@ def read_compile_commands(build_directory: Path) -> dict[Path, list[str]]:
         arguments = iter(shlex.split(entry["command"]))
         command = commands[Path(entry["file"])] = []
         for argument in arguments:
-            if argument in ("-c", "-o", "-include"):
+            if argument in ("-c", "-o", "-Xclang"):
                 next(arguments)
             else:
                 command.append(argument)
@@ -47,7 +48,7 @@ def check_file(path: Path, command: list[str], configuration: bytes) -> bool:
     if source.returncode == 0 and marker_path.exists():
         return True
     result = subprocess.run(
-        ["clang-tidy", "--quiet", path, "--", *command[1:]],
+        [CLANG_TIDY, "--quiet", path, "--", *command[1:]],
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
@@ -66,7 +67,7 @@ def main() -> int:
             sys.exit(f"{path} belongs to no target of {sys.argv[1]}")
     configuration = (ROOT_DIRECTORY / ".clang-tidy").read_bytes()
     # The later lines name the host's CPU.
-    configuration += subprocess.check_output(["clang-tidy", "--version"]).splitlines()[0]
+    configuration += subprocess.check_output([CLANG_TIDY, "--version"]).splitlines()[0]
     CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(int(sys.argv[2])) as executor:
         results = list(

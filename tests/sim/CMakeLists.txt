@@ -20,3 +20,21 @@ endif()
 target_link_libraries(sim_test simulator_library GTest::gmock_main)
 # These take longest, so CTest starts them first.
 gtest_discover_tests(sim_test DISCOVERY_MODE PRE_TEST PROPERTIES COST 100)
+
+# The searches for deliberate defects run hundreds of seeds, which is too slow under sanitizers. This
+# program has its own objects of the files with defects, which take precedence over the libraries'.
+file(GLOB_RECURSE product_sources ${PROJECT_SOURCE_DIR}/src/*.cc)
+add_executable(defect_test defect_test.cc)
+foreach(source ${product_sources})
+  file(STRINGS ${source} includes REGEX "^#include \"core/defects\\.h\"")
+  if(includes)
+    target_sources(defect_test PRIVATE ${source})
+  endif()
+endforeach()
+target_compile_definitions(defect_test PRIVATE VMESH_TEST_HOOKS)
+target_link_libraries(defect_test simulator_library GTest::gmock_main)
+if(VMESH_SANITIZE)
+  set_target_properties(defect_test PROPERTIES EXCLUDE_FROM_ALL ON)
+else()
+  gtest_discover_tests(defect_test DISCOVERY_MODE PRE_TEST PROPERTIES COST 100)
+endif()

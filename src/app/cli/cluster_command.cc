@@ -155,7 +155,7 @@ void add_overview_fields(const Json& overview, Json& process) {
   for (const std::string group : {"nodes", "controllers", "etcd"}) {
     if (!overview.contains(group)) continue;
     for (const Json& entry : overview[group]) {
-      if (entry.value("id", "") != process.at("id")) continue;
+      if (entry.value("id", "") != process.at("id").get<std::string>()) continue;
       // The controller polls etcd's members itself.
       process["health"] =
           get_health(entry, overview.value("hears_fleet", false) || group == "etcd");
