@@ -2,11 +2,15 @@ from pathlib import Path
 
 DIRECTORY = Path(__file__).parent
 LIBRARY_NAMES = {
+    "backend",
+    "check_backend",
     "check_history",
+    "cluster_support",
     "etcd_access",
     "generate_history",
     "harness",
     "ingest_harness",
+    "paid_channel",
     "synthetic",
     "test_checker",
 }

@@ -6,7 +6,6 @@ Times in messages are seconds since the start of the run.
 """
 
 import bisect
-import hashlib
 import json
 import math
 import sys
@@ -14,9 +13,10 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from urllib.parse import parse_qsl
 
+import check_backend
 import synthetic
 from generate_history import create_payload, get_suffix
-from harness import parse_playlist
+from harness import get_digest, parse_playlist
 
 RECOVERY_S = 10
 MULTIPLE_FAULTS = ("restart_all", "power_all", "merge")
@@ -27,7 +27,7 @@ def load_history(directory):
         json.loads(line) for line in open(Path(directory, "history.jsonl")) if line.endswith("\n")
     ]
     events = []
-    for path in Path(directory, "logs").glob("*.log.jsonl*"):
+    for path in Path(directory, "logs").glob("*.log*.jsonl"):
         for line in open(path, errors="replace"):
             try:
                 events.append(json.loads(line))
@@ -52,6 +52,8 @@ class Checker:
                 {**event, "time": event["monotonic_ns"] / 1e9 - origin}
             )
         self.options, self.bitrates = records[0]["options"], records[0]["bitrates"]
+        zones = self.options["zones"].split(",") if self.options["zones"] else ()
+        self.zones = {f"c{number}": zone for number, zone in enumerate(zones, 1)}  # By cabinet.
         self.counts, self.violations = Counter(), defaultdict(list)
         self.channels = {item["channel"]: item for item in self.records["channel"]}
         self.playlists = {
@@ -418,7 +420,7 @@ class Checker:
                         )
                     )
                 chain, debt = segment["states"][0]
-                digest = hashlib.sha256(
+                digest = get_digest(
                     synthetic.encode_segment(
                         synthetic.EncoderConfig(
                             self.bitrates[name.partition(".")[0]], session["fps"]
@@ -429,7 +431,7 @@ class Checker:
                         segment["first_frame"],
                         frames,
                     )
-                ).hexdigest()[:20]
+                )
             self.expect_response(
                 "P6 a body equals the reference encoder's", digest == request["digest"], request
             )
@@ -701,6 +703,13 @@ class Checker:
                 time_s,
                 lambda: f"{url}: {times}",
             )
+            if self.zones:
+                self.expect(
+                    "P30 two zones synced a segment or part before it was visible",
+                    len({self.zones[cabinet] for cabinet in cabinets}) >= 2,
+                    time_s,
+                    lambda: f"{url}: {times}",
+                )
         holders, last_holders, moves = {}, {}, defaultdict(list)
         for event in self.events["lease_acquired"]:
             log_id, now = (event["channel_id"], event["log_number"]), event["time"]
@@ -821,7 +830,9 @@ class Checker:
                 if start < time_s < start + 3 and previous in fault["targets"]
             )
             if counts and len(fault["targets"]) > 1 and self.has_deadlines(start, start + 3):
-                bound = math.ceil(1.5 * counts.total() / (self.options["cabinets"] - 1)) + 1
+                lost_count = len(set(map(get_cabinet, fault["targets"])))
+                survivor_count = self.options["cabinets"] - lost_count
+                bound = math.ceil(1.5 * counts.total() / survivor_count) + 1
                 self.expect(
                     "P17 no cabinet takes over 1.5 times its share, plus 1",
                     max(counts.values()) <= bound,
@@ -866,6 +877,13 @@ class Checker:
                 item["time"],
                 item["exited"].__str__,
             )
+        for item in self.records["replica_zones"]:
+            self.expect(
+                "P30 each channel's replicas are in three zones, at the start and at the end",
+                {len(set(zones)) for zones in item["channels"].values()} == {3},
+                item["time"],
+                item["channels"].__str__,
+            )
         for item in self.records["fault"] + self.records["harness_error"]:
             if item.get("phase", "crash") == "crash":
                 self.expect("crash no process exits by itself", False, item["time"], item.__str__)
@@ -885,11 +903,14 @@ class Checker:
             self.check_final_state,
         ):
             step()
+        for check in check_backend.CHECKS if self.options["backend"] else ():
+            check(self)
         return self.violations
 
     def describe_faults(self, time_s):
         def format_targets(targets):
-            return targets[0] if len(targets) == 1 else get_cabinet(targets[0])
+            cabinets = "+".join(sorted(set(map(get_cabinet, targets))))
+            return targets[0] if len(targets) == 1 else cabinets
 
         return " ".join(
             f"[{fault['kind']} {format_targets(fault['targets'])}"

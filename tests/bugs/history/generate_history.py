@@ -6,13 +6,15 @@ Then:  check_history.py OUTPUT_DIRECTORY
 
 Modes: none; single (one node or cabinet at a time, so deadlines apply); multiple (overlapping
 faults, of which at most one destroys a disk, so only safety and eventual recovery apply).
+
+--backend adds signed playback, events, cues and recorders. --zones adds faults of whole zones.
+--upgrade starts at protocol level 1, and upgrades one cabinet at a time, with one rollback.
 """
 
 import argparse
 import asyncio
 import contextlib
 import gzip
-import hashlib
 import itertools
 import json
 import os
@@ -33,6 +35,7 @@ from urllib.parse import urlsplit
 
 import harness
 import synthetic
+from backend import Backend
 from harness import ACK, END, ERROR, FRAME, HELLO, READY, encode_message, parse_playlist
 
 BITRATES = {"source": None, "720p": 120_000, "480p": 60_000, "360p": 30_000}
@@ -40,6 +43,7 @@ ORDINARY_FAULTS = (
     "kill,kill,power,pause,partition,partition,oneway,partial,peers,flap,sigterm,"
     "drain,wipe,rollback,remove,disk,hang,corrupt,loss,blip,long"
 )
+ZONE_FAULTS = ("kill", "power", "pause", "partition", "oneway", "peers", "long")
 TRANSPORT_ERRORS = (OSError, asyncio.TimeoutError, asyncio.IncompleteReadError)
 
 
@@ -71,6 +75,7 @@ class Channel:
         self.retention_s = options.retention
         self.frame_size = options.frame_size * generator.choice((1, 1, 2, 8))
         self.stream_key, self.is_deleted, self.deletion_count = None, False, 0
+        self.prefix = ""  # The viewers' session, if the channel is signed.
         self.names = {rendition: rendition for rendition in BITRATES}  # The newest name of each.
         self.listed, self.listed_keys, self.missing, self.ends = [], set(), {}, {}
 
@@ -88,6 +93,11 @@ class Run:
         self.busy_cabinets, self.is_disk_degraded, self.fault_ids = set(), False, itertools.count()
         generator = self.create_random("channels")
         self.channels = [Channel(index, options, generator) for index in range(options.channels)]
+        self.backend = Backend(self) if options.backend else None
+        cabinets = sorted({node["cabinet"] for node in cluster.nodes})
+        # The cabinet and the protocol level of each remaining restart.
+        self.upgrades = [(cabinets[0], 2), (cabinets[1], 2), (cabinets[0], 1)]
+        self.upgrades += [(cabinet, 2) for cabinet in (*cabinets[2:], cabinets[0])]
 
     def create_random(self, purpose):
         return random.Random(f"{self.options.seed}/{purpose}")
@@ -136,8 +146,8 @@ class Run:
                     )
                     reader, writer = connection
                     writer.write(
-                        f"GET /live/{channel.name}/{path} HTTP/1.1\r\nHost: {node['host']}"
-                        ":8080\r\nAccept-Encoding: gzip\r\n\r\n".encode()
+                        f"GET /live/{channel.name}/{channel.prefix}{path} HTTP/1.1\r\n"
+                        f"Host: {node['host']}:8080\r\nAccept-Encoding: gzip\r\n\r\n".encode()
                     )
                     lines = (await reader.readuntil(b"\r\n\r\n")).decode().split("\r\n")
                     headers = dict(line.split(": ", 1) for line in lines[1:] if line)
@@ -167,13 +177,14 @@ class Run:
                 status=status,
                 **fields,
             )
-            if status != 307:
+            # A relative Location has the rendition's new name, which joins also give.
+            if status != 307 or not (host := urlsplit(headers["Location"]).hostname):
                 break
-            node = self.nodes_by_host[urlsplit(headers["Location"]).hostname]
+            node = self.nodes_by_host[host]
         return status, body
 
     def record_body(self, channel, path, body, start):
-        digest = hashlib.sha256(body).hexdigest()[:20]
+        digest = harness.get_digest(body)
         name, _, resource = path.partition("?")[0].rpartition("/")
         channel.missing.pop((name, resource), None)
         if (channel.name, name, digest) in self.digests:
@@ -280,7 +291,7 @@ class Run:
             status, body = await self.request(client, node, channel, path, 3)
             if status == 200 and is_rewind:
                 url = urlsplit(generator.choice(re.findall(r"^http.*", body.decode(), re.M)))
-                name, node = url.path.split("/")[3], self.nodes_by_host[url.hostname]
+                name, node = url.path.split("/")[-2], self.nodes_by_host[url.hostname]
                 path = f"{name}/playlist.m3u8?{url.query}"
                 status, body = await self.request(client, node, channel, path, 3)
                 if status == 200 and (segments := parse_playlist(body.decode())["segments"]):
@@ -562,6 +573,16 @@ class Run:
                 return False
         return bool(configurations)
 
+    def list_replica_zones(self):
+        """Return the zones of each channel's replicas, or nothing if no controller answers."""
+        return {
+            item["channel"]: [self.cluster.get_process(node)["zone"] for node in item["replicas"]]
+            for item in self.cluster.list_channels() or ()
+        }
+
+    def is_spread_over_zones(self):
+        return {len(set(zones)) for zones in self.list_replica_zones().values()} == {3}
+
     async def inject_faults(self, lane):
         generator = self.create_random(f"faults-{lane}")
         await sleep(6)
@@ -571,6 +592,12 @@ class Run:
             targets = generator.choice(([node], self.cluster.get_cabinet(node["cabinet"])))
             if kind == "permanent":
                 targets = self.cluster.get_cabinet(node["cabinet"])
+            if self.options.zones and kind in ZONE_FAULTS and generator.random() < 0.6:
+                # After a repair in two zones, P30 lets the loss of one of them stall a channel.
+                if await to_thread(self.is_spread_over_zones):
+                    targets = self.cluster.get_zone(node["zone"])
+            if self.options.upgrade and self.upgrades and lane == 0 and generator.random() < 0.6:
+                kind, targets = "upgrade", self.cluster.get_cabinet(self.upgrades[0][0])
             if kind in ("restart_all", "power_all", "merge", "jitter"):
                 targets = self.cluster.processes
             cabinets = {process["cabinet"] for process in targets}
@@ -636,6 +663,12 @@ class Run:
                 shutil.rmtree(node["data_directory"])
             time.sleep(duration_s)
             cluster.start_processes(targets)
+        elif kind == "upgrade":
+            detail = self.upgrades.pop(0)[1]
+            programs = [process for process in targets if process["role"] != "etcd"]
+            cluster.kill_processes(programs, signal.SIGTERM)
+            cluster.set_protocol_level(programs, detail)
+            cluster.start_processes(programs)
         elif kind == "permanent":
             cluster.kill_processes(targets)
             cluster.erase_evidence(nodes)
@@ -812,10 +845,14 @@ class Run:
         self.write_record("run", options=vars(self.options), bitrates=BITRATES)
         for channel in self.channels:
             await self.create_channel(channel)
+        if self.options.zones:
+            self.write_record("replica_zones", channels=self.list_replica_zones())
+        if self.backend:
+            await self.backend.prepare_channels()
         self.end_time = monotonic() + self.options.duration
         self.start_task(self.sample_resources())
         pinned_nodes = itertools.cycle(sorted(nodes, key=lambda node: node["id"][::-1]))
-        workers = []
+        workers = self.backend.start_tasks() if self.backend else []
         for channel in self.channels:
             workers.append(self.start_task(self.broadcast_channel(channel)))
             for viewer in (
@@ -848,6 +885,10 @@ class Run:
             if monotonic() > deadline:
                 break
             await sleep(2)
+        if self.options.zones:
+            while monotonic() < deadline and not await to_thread(self.is_spread_over_zones):
+                await sleep(2)
+            self.write_record("replica_zones", channels=await to_thread(self.list_replica_zones))
         for task in list(self.tasks):
             task.cancel()
         self.write_record(
@@ -862,7 +903,8 @@ class Run:
             channels=[self.cluster.get_channel(channel.name) for channel in self.channels],
         )
         await asyncio.gather(*map(self.sweep_channel, self.channels))
-        self.output.close()
+        if self.backend:
+            await asyncio.wait_for(self.backend.record_results(), 180)
 
 
 def parse_options(arguments=None):
@@ -894,9 +936,19 @@ def parse_options(arguments=None):
     }.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--delete", action="store_true", help="also delete and recreate channels")
+    parser.add_argument("--backend", action="store_true")
+    parser.add_argument("--upgrade", action="store_true", help="needs about 240 s")
+    parser.add_argument("--zones", default="", help="one per cabinet, such as 1,1,2,2,3,3")
     parser.add_argument("--node-option", action="append", default=["log_level=debug"])
     parser.add_argument("--controller-option", action="append", default=[])
-    return parser.parse_args(arguments)
+    options = parser.parse_args(arguments)
+    if options.upgrade:
+        options.backend = True
+        options.node_option.append("max_protocol_level=1")
+        options.controller_option.append("max_protocol_level=1")
+    if options.backend:
+        options.controller_option.append("allow_private_webhooks=true")
+    return options
 
 
 def generate_history(options):
@@ -907,6 +959,7 @@ def generate_history(options):
         options.nodes,
         options.node_option,
         options.controller_option,
+        options.zones,
     ) as cluster:
         if "clock" in options.faults:
             cluster.enable_clock_steps(
@@ -915,9 +968,13 @@ def generate_history(options):
         if options.rtt or options.loss:
             cluster.set_links(options.rtt, options.rtt / 6, options.loss)
             time.sleep(4)
+        run = Run(cluster, options)
         try:
-            asyncio.run(Run(cluster, options).run_workload())
+            asyncio.run(run.run_workload())
         finally:
+            if run.backend:
+                run.backend.kill_recorders()
+            run.output.close()
             cluster.copy_logs(Path(options.output_directory, "logs"))
 
 

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Alter a recorded history in one way at a time, and expect the checker to reject each.
 
-Usage: test_checker.py OUTPUT_DIRECTORY, for a run of generate_history.py with --mode none.
+Usage: test_checker.py OUTPUT_DIRECTORY, for a run of generate_history.py with
+--mode none --duration 60 --backend --cabinets 6 --zones 1,1,2,2,3,3.
 """
 
 import json
@@ -105,6 +106,123 @@ def add_second_holder(_, events):
     events.append({**event, "node": "c99-n1", "detail": "lease_expired"})
 
 
+def remove_syncs_of_other_zones(_, events):
+    for item in events:
+        if item["event"] == "segment_synced" and item["sequence"] == 3:
+            item["node"] = f"c{1 + item['monotonic_ns'] % 2}-n1"
+
+
+def repeat_replica_zone(records, _):
+    zones = find_records(records, "replica_zones")[-1]["channels"]["ch0"]
+    zones[0] = zones[1]
+
+
+def serve_refused_segments(code):
+    def serve_segments(records, _):
+        for item in find_records(records, "access", r".*\.seg", code=code):
+            item.update(status=200, send_time=item["start"])
+
+    serve_segments.__name__ += f"_after_{code}"
+    return serve_segments
+
+
+def serve_refused_playlist(records, _):
+    for item in find_records(records, "access", r".*\.m3u8", code="token_required"):
+        item["status"] = 200
+
+
+def refuse_valid_session(records, _):
+    for item in find_records(records, "access", "index.m3u8", status=200):
+        item["status"] = 403
+
+
+def acknowledge_during_suspension(records, _):
+    time_s = find_records(records, "denial", kind="suspended")[0]["time"] + 6
+    records.append({"type": "paid_acknowledgement", "start": time_s, "time": time_s + 0.5})
+
+
+def find_events(records, event_type, consumer="poll"):
+    return [
+        item
+        for item in find_records(records, "event", consumer=consumer)
+        if item["event"]["type"] == event_type and item["event"]["data"]["channel"] == "ch0"
+    ]
+
+
+def alter_posted_event(records, _):
+    find_events(records, "session.started", "webhook")[0]["event"]["timestamp"] = ""
+
+
+def remove_posted_event(records, _):
+    records.remove(find_events(records, "session.started", "webhook")[0])
+
+
+def repeat_start_under_new_id(records, _):
+    item = find_events(records, "session.started")[0]
+    records.insert(records.index(item), {**item, "event": {**item["event"], "id": "evt_0"}})
+
+
+def remove_session_end(records, _):
+    records.remove(find_events(records, "session.ended")[0])
+
+
+def end_session_early(records, _):
+    find_events(records, "session.ended")[0]["time"] -= 10
+
+
+def alter_end_cause(records, _):
+    find_events(records, "session.ended")[0]["event"]["data"]["cause"] = "replaced"
+
+
+def delay_event(records, _):
+    find_events(records, "session.started")[0]["time"] += 2.5
+
+
+def find_playlist_with_cue(records):
+    """Return one whose first cue does not start at its first segment."""
+    pattern = r"(?s)(?:(?!DATERANGE).)*?\.seg\n(?:(?!DATERANGE).)*DATERANGE.*CUE-OUT:.*EXTINF"
+    return next(
+        item for item in find_records(records, "playlist")[::-1] if re.match(pattern, item["text"])
+    )
+
+
+def repeat_cue(records, _):
+    body = find_playlist_with_cue(records)
+    body["text"] += re.search(r"#EXT-X-DATERANGE.*PLANNED.*\n", body["text"])[0]
+
+
+def remove_cue_marker(records, _):
+    body = find_playlist_with_cue(records)
+    body["text"] = re.sub(r"#EXT-X-CUE-OUT:.*\n", "", body["text"])
+
+
+def confirm_missing_cue(records, _):
+    records.append({**find_records(records, "cue", channel="ch0", status=200)[0], "id": "missing"})
+
+
+def get_recorded_segments(records):
+    return find_records(records, "recording", channel="ch0")[0]["segments"]
+
+
+def remove_recorded_segment(records, _):
+    get_recorded_segments(records).pop(3)
+
+
+def alter_recorded_segment(records, _):
+    get_recorded_segments(records)[3][1] = "0" * 20
+
+
+def repeat_recorded_segment(records, _):
+    get_recorded_segments(records).append(get_recorded_segments(records)[3])
+
+
+def finalize_before_upgrade(records, _):
+    """The history, with its accepted cues, becomes that of a cluster at protocol level 1."""
+    records[0]["options"]["upgrade"] = True
+    records.append({"type": "finalization", "time": records[0]["time"], "status": 200})
+
+
+# Each alteration, and the start of a rule that must reject it.
 CASES = [
     (alter_second_body, "P5"),
     (alter_salt, "P6"),
@@ -125,11 +243,36 @@ CASES = [
     (remove_checkpoints, "P12"),
     (add_second_holder, "P11"),
     (add_second_holder, "P18"),
+    (remove_syncs_of_other_zones, "P30 two zones"),
+    (repeat_replica_zone, "P30 each"),
+    (serve_refused_segments("token_required"), "P31 no media"),
+    (serve_refused_segments("invalid_session"), "P31 no media"),
+    (serve_refused_segments("viewer_revoked"), "P31 no media"),
+    (serve_refused_segments("key_deleted"), "P31 no media"),
+    (serve_refused_segments("channel_suspended"), "P31 no media"),
+    (serve_refused_playlist, "P31 a healthy node serves nothing"),
+    (refuse_valid_session, "P31 a healthy node accepts"),
+    (acknowledge_during_suspension, "P31 a suspension"),
+    (alter_posted_event, "P32 an id"),
+    (remove_posted_event, "P32 a webhook"),
+    (repeat_start_under_new_id, "P32 a session's events"),
+    (remove_session_end, "P32 each session"),
+    (end_session_early, "P32 no frame"),
+    (alter_end_cause, "P32 a session whose END"),
+    (delay_event, "P32 an event arrives"),
+    (repeat_cue, "P32 a cue starts"),
+    (remove_cue_marker, "P32 a segment has"),
+    (confirm_missing_cue, "P32 a confirmed cue"),
+    (remove_recorded_segment, "P33 a listed segment"),
+    (alter_recorded_segment, "P33 a listed segment"),
+    (repeat_recorded_segment, "P33 a recording is"),
+    (finalize_before_upgrade, "P34 finalize-upgrade"),
+    (finalize_before_upgrade, "P34 no cue"),
 ]
 
 
 def count_violations(violations, promise):
-    return sum(len(items) for rule, items in violations.items() if rule.split()[0] == promise)
+    return sum(len(items) for rule, items in violations.items() if rule.startswith(f"{promise} "))
 
 
 if __name__ == "__main__":
@@ -141,6 +284,6 @@ if __name__ == "__main__":
         violations = Checker(*history).check_history()
         is_rejected = count_violations(violations, promise) > count_violations(baseline, promise)
         missed_count += not is_rejected
-        print(f"{'rejected' if is_rejected else 'MISSED  '} {promise} {alter_history.__name__}")
+        print(f"{'rejected' if is_rejected else 'MISSED  '} {promise}: {alter_history.__name__}")
     print(f"{len(CASES) - missed_count} of {len(CASES)} altered histories rejected")
     sys.exit(bool(missed_count))
