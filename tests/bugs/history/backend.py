@@ -131,12 +131,12 @@ class Backend:
             )
 
     async def finalize_upgrade(self):
-        status = None
-        while status != 200:
+        """While no process supports level 2, the request succeeds and keeps level 1."""
+        response = {}
+        while response.get("protocol_level") != 2:
             await sleep(2)
-            start = monotonic()
-            status, _ = await self.retry_api("POST", "/v1/finalize-upgrade", {})
-            self.run.write_record("finalization", start=start, status=status)
+            _, response = await self.retry_api("POST", "/v1/finalize-upgrade", {})
+        self.run.write_record("finalization")
 
     # Recordings.
 

@@ -241,9 +241,7 @@ def check_upgrade(checker):
     levels = {fault["targets"][0]: fault["detail"] for fault in restarts}
     is_upgraded = list(levels.values()) == [2] * checker.options["cabinets"]
     upgrade_time = restarts[-1]["start"] if is_upgraded else math.inf
-    finalization = next(
-        (item for item in checker.records["finalization"] if item["status"] == 200), None
-    )
+    finalization = next(iter(checker.records["finalization"]), None)
     checker.expect(
         "P34 finalize-upgrade succeeds after the last upgrade, and not before",
         finalization["time"] > upgrade_time if finalization else not is_upgraded,

@@ -219,7 +219,7 @@ def repeat_recorded_segment(records, _):
 def finalize_before_upgrade(records, _):
     """The history, with its accepted cues, becomes that of a cluster at protocol level 1."""
     records[0]["options"]["upgrade"] = True
-    records.append({"type": "finalization", "time": records[0]["time"], "status": 200})
+    records.append({"type": "finalization", "time": records[0]["time"]})
 
 
 # Each alteration, and the start of a rule that must reject it.
