@@ -30,10 +30,35 @@ The restored tests ran at 25f45fbb only.
 | Placement, batch, chunk and encoder tests | Weaker, with a reason | A ladder starts on one node (1.82 cores instead of 1.57), and frames travel in longer batches. `expect_sound` allows half an AAC frame less at the end. `cpu_limiter_test.cc` halves its delays with the limiter's threshold |
 | The other unit tests; `tests/CMakeLists.txt` | As strict | Renamed interfaces and added cases. One test went with the peers that accept no chunks. ThreadSanitizer skips six components of single-threaded state machines |
 
-**Not read:** files added after 0.4.0, except where a later diff changed them. They include `vmesh_bench/fleet/`, the overload measures, the new audits and the other new scenarios.
+**Not read in that review:** files added after 0.4.0, except where a later diff changed them. They include `vmesh_bench/fleet/`, the overload measures, the new audits and the other new scenarios.
 The product's code was read only where a test's change needed it.
 
 **Not settled:** a congested node sends the first bytes of a late status line early. That resets the timeout of both simulated viewers, which counts from the last byte.
 A player whose timeout runs until the headers are complete would gain nothing, and this review ran no stock player against it.
 
 **A wrong guess:** the delayed frame seemed to keep its session open for good. The experiment had delivered a delayed report to the controller, which the scripted cluster lacks.
+
+## Second review, up to 28afedab
+
+Another model that wrote none of the changes read every modified file of `git diff 6c98f6f3 28afedab -- tests tools/bench`, and five files' changes since aeb2cc9. It ran none of these tests.
+`tools/bench` and the existing scenarios did not change in that range. No limit, timing, workload or seed was loosened without a reason, so nothing was restored.
+
+| Files | Verdict | Change, and its reason |
+| --- | --- | --- |
+| `degradation_test.cc`, `session_test.cc`, `irregular_input_test.cc`, `scenario.cc` | Stricter | The restorations above. The growing queue still releases three heartbeats in every 300 ms |
+| `test_cues.py` | Easier workload, with a reason | The backup and the viewer now avoid the primary's node, which the test pauses. Pausing the backup after the main encoder's death was a second fault, after which no segment could come |
+| `test_channel_api.py` | Stricter | It waits until the segment is saved. Before, it could compare the body of a 404 |
+| `test_operations.py` | Weaker, with a reason | Metrics may have the label `result`, which has five values, and one series per webhook, of which there are at most 16 |
+| `curl_client_test.cc` | As strict | The silent server is tried only with `accepts_incomplete_body`, which is the one setting that could hide its timeout |
+| `event_audit.cc` | Stricter | A stuck degradation now also counts after a restore, and at a webhook. It is renamed "P32 delay", which still fails every run but those of `zombie_primary`. That exception is not judged here |
+| `shared_bottleneck.cc`, `simulation.cc`, `fault_injector.cc`, `network.cc` | Stricter | The unused means to skip a check is gone. A seventh of the `chaos` seeds start with a slow host |
+| `node_host.cc` | **Checks less than P10** | The simulated kernel drops SYN packets as the product asks it to, and that profile has no check of unanswered joins. P10 calls a hang no refusal; the guarantees state this limit. The scenarios `overload_shared_*` keep `max_unanswered_join_pct` at 0 |
+| `simulation_test.cc` | As strict | The search for `merge_keeps_names` starts at another seed, but wraps around over the same range |
+| `open_bugs.txt` | Four more expected failures | Each is a new script with a known-issues entry. None had been a passing test |
+| `failover_stages.py` | Stricter | Its samples include lost relays. It omits faults only after `overload.start_s`, a new key |
+| `node_logs.py` | As strict | It parses every line instead of those that name an audited event, and adds `fan_in_peak` |
+| `local_cluster.py` | As strict | Timer mode and one viewer thread depend on the nodes of this machine, which are all nodes unless the run is a fleet's. Only `subject` removes certificates |
+| `local_faults.py` | As strict | `run` still gives every process to the link emulator, unless it has a `subject`. A fleet's hosts get no emulated links, so a fleet run has loss only if its operator adds it |
+| `traffic_meter.cc` | Stricter | It audits the fan-in, counts segments inside notices, and charges pushed segments to the sender's egress |
+
+**An older gap:** `tests/bugs/history/` copied only `log.jsonl`, and not a rotated `log.1.jsonl`. A run with over 64 MiB of one node's log would have lost events. It now reads both.
