@@ -45,7 +45,7 @@ find_package(Threads REQUIRED)
 pkg_check_modules(BASE_PACKAGES REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(PROTOCOL_PACKAGES REQUIRED IMPORTED_TARGET cjose libisal)
 pkg_check_modules(IO_PACKAGES REQUIRED IMPORTED_TARGET
-                  libcurl libgcrypt libseccomp liburing tomlplusplus)
+                  libcurl libgcrypt libnghttp2 libseccomp liburing tomlplusplus)
 pkg_check_modules(APP_PACKAGES REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(MEDIA_PACKAGES REQUIRED IMPORTED_TARGET
                   libavcodec libavformat libavutil libswscale srt x264)

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Compares a node of a real cluster with nginx, alternately, each pinned to one core.
 
-Needs root, nginx and eight cores. Run it as: unshare -n -m tools/delivery_benchmark.py FIGURE...
+Needs root, nginx, h2load and eight cores.
+Run it as: unshare -n -m tools/delivery_benchmark.py FIGURE...
 """
 
 import argparse
@@ -29,16 +30,16 @@ daemon off; user root; pid {root}/nginx.pid; error_log stderr crit; worker_rlimi
 events {{ worker_connections 16384; multi_accept on; }}
 http {{
   root {root}; access_log off; server_tokens off; etag off; keepalive_requests 100000000;
-  open_file_cache max=10000; sendfile on; sendfile_max_chunk 0; tcp_nopush on;
+  open_file_cache max=10000; sendfile on; sendfile_max_chunk 0; tcp_nopush on; http2_chunk_size 16k;
   ssl_protocols TLSv1.3; ssl_buffer_size {buffer_size}; output_buffers 1 {buffer_size};
   ssl_certificate {node_directory}/https.pem; ssl_certificate_key {node_directory}/https.key;
   server {{
     listen {host}:{http_port} reuseport backlog=4096;
-    listen {host}:{https_port} ssl reuseport backlog=4096;
+    listen {host}:{https_port} ssl http2 reuseport backlog=4096;
     location ~ \\.m3u8$ {{ sendfile off; open_file_cache_valid 1s; }}
   }}
   server {{
-    listen {host}:{nagle_port} ssl reuseport backlog=4096; tcp_nodelay off;
+    listen {host}:{nagle_port} ssl http2 reuseport backlog=4096; tcp_nodelay off;
     location ~ \\.m3u8$ {{ sendfile off; open_file_cache_valid 1s; }}
   }}
 }}
@@ -51,6 +52,7 @@ FIGURES = {
     "full": ("full", False),
     "resumed": ("resumed", False),
 }
+HTTP2_FIGURES = {"h2": ("h2", True), "h2-playlist": ("h2", False)}  # These use h2load.
 MEMORY_CONNECTION_COUNT = 9000
 
 
@@ -89,6 +91,32 @@ def measure_server(command: list[str], pid: int) -> tuple[float, float, float]:
         raise SystemExit(f"the load generator exited with status {load.returncode}")
     count, size, cpu_seconds, seconds = (end - start for start, end in zip(*samples))
     return count / cpu_seconds, cpu_seconds / size * 1e9, cpu_seconds / seconds
+
+
+def measure_http2(command: list[str], pid: int, origin: str, targets: list[str],
+                  ca_file: str) -> tuple[float, float, float]:
+    """Like measure_server, with h2load. targets alternates paths and files of expected bodies."""
+    urls = [origin + target for target in targets[::2]]
+    bodies = [Path(name).read_bytes() for name in targets[1::2]]
+    # h2load checks neither bodies nor the protocol.
+    if subprocess.check_output(["curl", "-sS", "--noproxy", "*", "--cacert", ca_file, "-w",
+                                "%{http_version}", *urls]) != b"2".join([*bodies, b""]):
+        raise SystemExit(f"expected the copied bodies over HTTP/2 from {origin}")
+    samples = []
+    report = ""
+    with subprocess.Popen(command + urls, stdout=subprocess.PIPE, text=True) as load:
+        for line in load.stdout or []:
+            report += line
+            if re.search(r"Main benchmark duration is (started|over) for thread #0\b", line):
+                samples.append((read_cpu_seconds(pid), os.times().elapsed))
+    result = re.search(r"(\d+) succeeded, 0 failed, 0 errored.* 0 3xx, 0 4xx, 0 5xx",
+                       report, re.S)
+    if load.returncode != 0 or not result or len(samples) != 2:
+        raise SystemExit(f"expected only successful responses from h2load:\n{report}")
+    cpu_seconds, seconds = (end - start for start, end in zip(*samples))
+    rate = int(result[1]) / cpu_seconds
+    # h2load's byte counts include its warm-up.
+    return rate, 1e9 / (rate * statistics.mean(map(len, bodies))), cpu_seconds / seconds
 
 
 def read_anonymous_kib(pid: int) -> int:
@@ -165,38 +193,50 @@ def run_benchmark(options: argparse.Namespace, stack: contextlib.ExitStack) -> N
     stack.callback(nginx.terminate)
 
     servers = {"vmesh": node, "nginx": {"pid": nginx.pid, "host": node["host"], **NGINX_PORTS}}
+    summaries = []
     for figure in options.figures:
         if figure == "memory":
             for name, server in servers.items():
                 result = measure_memory(server, playlist[0], manifest["https_ca_file"])
                 print(f"{figure} {name}: {result}", flush=True)
             continue
-        mode, has_segments = FIGURES[figure]
+        mode, has_segments = (FIGURES | HTTP2_FIGURES)[figure]
         targets = [word for segment in segments for word in playlist + segment * has_segments]
         compared = dict(servers)
-        if figure == "https":
+        if figure in ("https", "h2"):
             compared["nginx-nagle"] = {**servers["nginx"], "https_port": NGINX_NAGLE_PORT}
         rates: dict[str, list[float]] = {name: [] for name in compared}
         for name, server in list(compared.items()) * options.runs:
-            rate, seconds_per_gb, utilization = measure_server(
-                ["taskset", "-c", ",".join(map(str, load_cores)),
-                 str(options.build / "vmesh-delivery-load"), node["host"],
-                 str(server["http_port" if mode == "http" else "https_port"]), mode,
-                 manifest["https_ca_file"], str(options.connections), str(options.seconds),
-                 "inf", *targets], server["pid"])
+            pinning = ["taskset", "-c", ",".join(map(str, load_cores))]
+            port = server["http_port" if mode == "http" else "https_port"]
+            if mode == "h2":
+                rate, seconds_per_gb, utilization = measure_http2(
+                    [*pinning, "h2load", f"--threads={len(load_cores)}", "--warm-up-time=1",
+                     f"--clients={options.connections}", f"--duration={options.seconds}"],
+                    server["pid"], f"https://{node['host']}:{port}", targets,
+                    manifest["https_ca_file"])
+            else:
+                rate, seconds_per_gb, utilization = measure_server(
+                    [*pinning, str(options.build / "vmesh-delivery-load"), node["host"], str(port),
+                     mode, manifest["https_ca_file"], str(options.connections),
+                     str(options.seconds), "inf", *targets], server["pid"])
             rates[name].append(rate)
             # A viewer takes two responses every 2 s.
             unit = f"viewers/core, {seconds_per_gb:.3f} s/GB" if has_segments else "requests/CPU s"
             print(f"{figure} {name}: {rate:.0f} {unit}, {utilization:.0%} busy", flush=True)
         median_rate = statistics.median(rates.pop("vmesh"))
         for name, peer_rates in rates.items():
-            ratio = median_rate / statistics.median(peer_rates)
-            print(f"{figure}: ratio of medians {ratio:.2f} to {name}", flush=True)
+            peer_rate = statistics.median(peer_rates)
+            summaries.append(
+                f"{figure}: ratio of medians {median_rate / peer_rate:.2f} to {name}, "
+                f"{median_rate:.0f} against {peer_rate:.0f} "
+                f"{'viewers/core' if has_segments else 'requests/CPU s'}")
+    print(*summaries, sep="\n")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("figures", nargs="+", choices=[*FIGURES, "memory"])
+    parser.add_argument("figures", nargs="+", choices=[*FIGURES, *HTTP2_FIGURES, "memory"])
     parser.add_argument("--build", type=Path, default=Path(__file__).resolve().parents[1] / "build")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=3)

@@ -96,6 +96,22 @@ def test_page_shows_parts_in_order_through_a_failover(browser, cluster, nodes):
     assert browser.list_script_errors() == []
 
 
+def test_page_shows_parts_in_order_over_http2(browser, cluster, nodes):
+    entry = nodes[1]
+    browser.driver.get(f"https://{entry['host']}:{entry['https_port']}/play/final?relative=1")
+    browser.wait_for_text("#status", "Live")
+    record_pictures(browser)
+    wait_for_picture(browser, get_live_index(cluster) + GOP_FRAME_COUNT)
+    assert evaluate_video(browser, "window.indexOffsets.size") == 1
+    requests = browser.driver.execute_script("""
+        return performance.getEntriesByType("resource").filter((entry) => entry.responseStatus)
+          .map((entry) => [entry.name, entry.nextHopProtocol]);""")
+    assert {protocol for _, protocol in requests} == {"h2"}
+    assert any("_HLS_part=" in url for url, _ in requests)
+    assert any(re.search(r"/\d+\.\d+\.m4s", url) for url, _ in requests)
+    assert browser.list_script_errors() == []
+
+
 @pytest.mark.parametrize("name", ["hls.js", "shaka", "video.js"])
 @pytest.mark.usefixtures("local_joins")
 def test_stock_player_shows_parts_in_order_through_a_failover(browser, cluster, nodes, name):

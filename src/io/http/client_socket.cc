@@ -15,6 +15,13 @@
 #include <cerrno>
 
 namespace vmesh::http {
+namespace {
+
+// A client must read this many bytes per write_timeout, of which it may have several in advance.
+constexpr double kMinReadSize = 32 << 10;
+constexpr double kMaxWriteTimeoutCount = 4;
+
+}  // namespace
 
 std::size_t query_unacknowledged_size(int descriptor) {
   unsigned size = 0;
@@ -107,11 +114,16 @@ std::size_t ClientSocket::handle_write_result(ssize_t result, std::size_t reques
   return 0;
 }
 
-std::uint64_t ClientSocket::query_acknowledged_total() const {
+// A socket becomes writable only after much of its buffer is sent, and a client reopens its receive
+// window only after reading much of it. Until then, a slow client looks like one that has stopped.
+Duration ClientSocket::take_write_extension(Duration write_timeout) {
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(descriptor_.get_value(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_bytes_acked;
+  const std::uint64_t total = info.tcpi_bytes_acked;
+  const auto new_size = static_cast<double>(total - std::exchange(acknowledged_total_, total));
+  return from_seconds(to_seconds(write_timeout) *
+                      std::min(new_size / kMinReadSize, kMaxWriteTimeoutCount));
 }
 
 void ClientSocket::shut_down_output() const { shutdown(descriptor_.get_value(), SHUT_WR); }

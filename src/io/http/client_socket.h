@@ -6,6 +6,7 @@
 #include <string_view>
 #include <utility>
 
+#include "core/time.h"
 #include "http/send_batch.h"
 #include "system/file_descriptor.h"
 
@@ -43,7 +44,9 @@ class ClientSocket {
   // TCP_NOTSENT_LOWAT. After 0, wait for an event.
   [[nodiscard]] std::size_t query_send_capacity(std::size_t max_unsent_size);
 
-  [[nodiscard]] std::uint64_t query_acknowledged_total() const;  // In bytes.
+  // Returns how much longer to wait for a client that has accepted no write for `write_timeout`.
+  // That follows the bytes which it has acknowledged since the last call, and is 0 without any.
+  [[nodiscard]] Duration take_write_extension(Duration write_timeout);
 
   void shut_down_output() const;
 
@@ -64,6 +67,7 @@ class ClientSocket {
   bool writable_ = true;
   bool input_ended_ = false;  // No further read event will occur.
   bool closed_ = false;
+  std::uint64_t acknowledged_total_ = 0;  // At the last call of take_write_extension.
 };
 
 }  // namespace vmesh::http

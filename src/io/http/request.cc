@@ -68,6 +68,13 @@ bool lists_gzip(BeastView accept_encoding) {
   });
 }
 
+void store_field(beast_http::field name, BeastView value, RequestOptions& options) {
+  if (name == beast_http::field::range) options.range = parse_range(value);
+  if (name == beast_http::field::accept_encoding) options.accepts_gzip = lists_gzip(value);
+  if (name == beast_http::field::if_range) options.if_range = value;
+  if (name == beast_http::field::if_none_match) options.if_none_match += value;
+}
+
 // Stores the fields of one request header in a Request.
 class HeaderParser final : public beast_http::basic_parser<true> {
  public:
@@ -87,11 +94,7 @@ class HeaderParser final : public beast_http::basic_parser<true> {
 
   // `value` may point into a temporary buffer.
   void on_field_impl(beast_http::field name, BeastView, BeastView value, error_code&) override {
-    if (name == beast_http::field::range) request_.options.range = parse_range(value);
-    if (name == beast_http::field::accept_encoding)
-      request_.options.accepts_gzip = lists_gzip(value);
-    if (name == beast_http::field::if_range) request_.options.if_range = value;
-    if (name == beast_http::field::if_none_match) request_.options.if_none_match += value;
+    store_field(name, value, request_.options);
   }
 
   void on_response_impl(int, BeastView, int, error_code&) override {}
@@ -105,14 +108,6 @@ class HeaderParser final : public beast_http::basic_parser<true> {
   Request& request_;
   std::string_view method_;
 };
-
-Method parse_method(std::string_view method) {
-  if (method == "GET") return Method::kGet;
-  if (method == "HEAD") return Method::kHead;
-  if (method == "OPTIONS") return Method::kOptions;
-  throw RequestError(405, {"method_not_allowed", "method={}, expected GET, HEAD or OPTIONS",
-                           method.substr(0, kMaxQuotedSize)});
-}
 
 bool is_valid_rendition(std::string_view rendition) {
   const std::size_t dot = rendition.find('.');
@@ -251,6 +246,26 @@ std::optional<Resource> match_path(std::string_view path, std::string_view query
 
 }  // namespace
 
+Method parse_method(std::string_view method) {
+  if (method == "GET") return Method::kGet;
+  if (method == "HEAD") return Method::kHead;
+  if (method == "OPTIONS") return Method::kOptions;
+  throw RequestError(405, {"method_not_allowed", "method={}, expected GET, HEAD or OPTIONS",
+                           method.substr(0, kMaxQuotedSize)});
+}
+
+void parse_field(std::string_view name, std::string_view value, RequestOptions& options) {
+  store_field(beast_http::string_to_field(name), value, options);
+}
+
+RequestError create_header_size_error() {
+  return {431, {"header_too_large", "request header exceeds {} bytes", kMaxHeaderSize}};
+}
+
+RequestError create_body_error() {
+  return {400, {"bad_request", "request has a body, expected none"}};
+}
+
 std::optional<Request> parse_request(std::string_view input) {
   input = input.substr(0, kMaxHeaderSize);
   Request request;
@@ -261,14 +276,11 @@ std::optional<Request> parse_request(std::string_view input) {
   request.size += parser.put(boost::asio::buffer(input.substr(request.size)), error);
   if (error == beast_http::error::need_more) {
     if (input.size() < kMaxHeaderSize) return std::nullopt;
-    throw RequestError(431,
-                       {"header_too_large", "request header exceeds {} bytes", kMaxHeaderSize});
+    throw create_header_size_error();
   }
   if (error) throw RequestError(400, {"bad_request", "malformed request: {}", error.message()});
   request.options.method = parse_method(parser.get_method());
-  if (!parser.is_done()) {
-    throw RequestError(400, {"bad_request", "request has a body, expected none"});
-  }
+  if (!parser.is_done()) throw create_body_error();
   request.options.keep_alive = parser.keep_alive();
   return request;
 }

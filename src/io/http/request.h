@@ -57,6 +57,12 @@ struct Request {
 // after which the rest of the input cannot be interpreted.
 [[nodiscard]] std::optional<Request> parse_request(std::string_view input);
 
+// The parts of parse_request that HTTP/2 shares. parse_method throws RequestError with status 405.
+[[nodiscard]] Method parse_method(std::string_view method);
+void parse_field(std::string_view name, std::string_view value, RequestOptions& options);
+[[nodiscard]] RequestError create_header_size_error();
+[[nodiscard]] RequestError create_body_error();
+
 // The fields of ViewerRequest, as views of a request target.
 struct Resource {
   ViewerRequest::Kind kind = ViewerRequest::Kind::kJoin;

@@ -1,5 +1,6 @@
 #include "http/tls_context.h"
 
+#include <nghttp2/nghttp2.h>
 #include <pthread.h>
 
 #include <algorithm>
@@ -39,12 +40,21 @@ OpenSslPointer<SSL_CTX> create_server_context(const security::CryptoLibrary& lib
   return context;
 }
 
+// A client that offers neither protocol gets HTTP/1.1, like one without ALPN.
+int select_protocol(SSL* /*session*/, const unsigned char** name, unsigned char* name_size,
+                    const unsigned char* offer, unsigned offer_size, void* /*argument*/) {
+  const int result =
+      nghttp2_select_next_protocol(const_cast<unsigned char**>(name), name_size, offer, offer_size);
+  return result < 0 ? SSL_TLSEXT_ERR_NOACK : SSL_TLSEXT_ERR_OK;
+}
+
 // OpenSSL draws a ticket key for each context.
 OpenSslPointer<SSL_CTX> create_viewer_context(const security::CryptoLibrary& library) {
   OpenSslPointer<SSL_CTX> context = create_server_context(library, kViewerTls12Ciphers);
   SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_read_ahead(context.get(), 1);
   SSL_CTX_set_num_tickets(context.get(), 1);
+  SSL_CTX_set_alpn_select_cb(context.get(), select_protocol, nullptr);
   return context;
 }
 

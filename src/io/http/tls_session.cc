@@ -7,7 +7,6 @@
 namespace vmesh::http {
 namespace {
 
-constexpr std::size_t kMaxRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 // A write of this size skips the capacity query, and so may leave this much ciphertext unsent.
 constexpr std::size_t kMinBatchSize = 4096;
 // Socket reads per call. OpenSSL itself continues for as long as records without data arrive.
@@ -46,12 +45,8 @@ std::size_t TlsSession::read_bytes(std::span<char> buffer) {
 
 std::size_t TlsSession::write_bytes(std::string_view header, std::string_view body) {
   if (!flush_records()) return 0;
-  std::size_t size = header.size() + body.size();
-  if (size > kMinBatchSize) {
-    const std::size_t available_size = socket_->query_send_capacity(kTlsBatchSize);
-    if (available_size == 0) return 0;
-    size = std::min(size, std::max(available_size, kMinBatchSize));
-  }
+  const std::size_t size = query_write_size(header.size() + body.size());
+  if (size == 0) return 0;
   header = header.substr(0, size);
   body = body.substr(0, size - header.size());
   if (!header.empty()) {  // It shares a record with the start of the body.
@@ -65,7 +60,30 @@ std::size_t TlsSession::write_bytes(std::string_view header, std::string_view bo
   return state_ == State::kEstablished ? size : 0;
 }
 
+std::size_t TlsSession::query_write_size(std::size_t size) {
+  if (size <= kMinBatchSize) return size;
+  const std::size_t available_size = socket_->query_send_capacity(kTlsBatchSize);
+  return available_size == 0 ? 0 : std::min(size, std::max(available_size, kMinBatchSize));
+}
+
+void TlsSession::queue_bytes(std::string_view plaintext) {
+  if (plaintext.size() > get_record_capacity()) encrypt_queued_bytes();
+  if (plaintext.size() >= kMaxRecordSize) return encrypt_bytes(plaintext);
+  buffers_.queued_bytes += plaintext;
+}
+
+bool TlsSession::send_queued_bytes() {
+  encrypt_queued_bytes();
+  return flush_records();
+}
+
+void TlsSession::encrypt_queued_bytes() {
+  encrypt_bytes(buffers_.queued_bytes);
+  buffers_.queued_bytes.clear();
+}
+
 std::string_view TlsSession::create_records(std::string_view plaintext) {
+  encrypt_queued_bytes();
   encrypt_bytes(plaintext);
   buffers_.scratch.assign(buffers_.records);
   buffers_.records.clear();
@@ -82,6 +100,13 @@ bool TlsSession::awaits_hello() const {
   // Only a complete server flight, unlike a HelloRetryRequest, contains a Finished message.
   char byte = 0;
   return state_ == State::kHandshaking && SSL_get_finished(session_.get(), &byte, 1) == 0;
+}
+
+bool TlsSession::has_selected_http2() const {
+  const unsigned char* name = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(session_.get(), &name, &size);
+  return std::string_view(reinterpret_cast<const char*>(name), size) == "h2";
 }
 
 bool TlsSession::has_exhausted_keys() const {

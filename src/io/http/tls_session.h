@@ -18,10 +18,13 @@ namespace vmesh::http {
 // cache, and fill four offloaded TCP packets. 256 KiB would need a fifth for the last bytes.
 inline constexpr std::size_t kTlsBatchSize = std::size_t{254} << 10;
 
+inline constexpr std::size_t kMaxRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
+
 // Scratch space that the sessions of one thread share.
 struct TlsBuffers {
   std::string scratch;
-  std::string records;  // Of one send. Empty between the calls of a session.
+  std::string queued_bytes;  // The plaintext of an incomplete record. See queue_bytes.
+  std::string records;       // Of one send. Empty between the calls of a session.
 };
 
 // The server side of TLS on a ClientSocket. It sends many records per system call, and encrypts
@@ -42,12 +45,26 @@ class TlsSession final : private security::RecordStream {
 
   // Call it after the socket has moved.
   void set_socket(ClientSocket& socket) { socket_ = &socket; }
+  [[nodiscard]] ClientSocket& get_socket() const { return *socket_; }
 
   void continue_handshake();
 
   // As in ClientSocket, in bytes of plaintext. Both first send what is_flushed() waits for.
   [[nodiscard]] std::size_t read_bytes(std::span<char> buffer);
   [[nodiscard]] std::size_t write_bytes(std::string_view header, std::string_view body);
+
+  // Returns how many of `size` bytes to write now. After 0, wait for an event.
+  [[nodiscard]] std::size_t query_write_size(std::size_t size);
+
+  // Adds `plaintext` to a write of several pieces. Short ones share a record, and one that fills a
+  // record is not copied. Call send_queued_bytes or create_records before any other session's call.
+  void queue_bytes(std::string_view plaintext);
+  // The bytes that still fit the record of the last piece.
+  [[nodiscard]] std::size_t get_record_capacity() const {
+    return kMaxRecordSize - buffers_.queued_bytes.size();
+  }
+  // Also sends what is_flushed() waits for, and returns that function's result.
+  bool send_queued_bytes();
 
   // For a caller that sends the records itself. Requires is_flushed(). The result is valid until
   // the next call on any session of the thread. Pass what the socket refuses to set_unsent_records.
@@ -59,6 +76,8 @@ class TlsSession final : private security::RecordStream {
   [[nodiscard]] State get_state() const { return state_; }
   // True until the server has replied to a ClientHello, which is the expensive step.
   [[nodiscard]] bool awaits_hello() const;
+  // True if the handshake has selected "h2" by ALPN.
+  [[nodiscard]] bool has_selected_http2() const;
   // True if the socket has accepted all records.
   [[nodiscard]] bool is_flushed() const { return unsent_records_.empty(); }
   [[nodiscard]] bool has_buffered_input() const { return SSL_has_pending(session_.get()) == 1; }
@@ -74,6 +93,7 @@ class TlsSession final : private security::RecordStream {
   [[nodiscard]] bool prepare_read();
   void handle_result(int result);
   void encrypt_bytes(std::string_view plaintext);
+  void encrypt_queued_bytes();
   bool flush_records();
 
   security::OpenSslPointer<SSL> session_;

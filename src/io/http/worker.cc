@@ -21,7 +21,7 @@
 namespace vmesh::http {
 namespace {
 
-// The tag of a connection in epoll is the key of its slot, as is the lower half of its WaiterId.
+// The tag of a connection in epoll is the key of its slot, as is the lower half of its WaiterIds.
 constexpr std::uint64_t kFirstListenerTag = std::uint64_t{1} << 32;
 constexpr std::uint64_t kWakeTag = std::numeric_limits<std::uint64_t>::max();
 
@@ -291,11 +291,11 @@ void Worker::add_connection(FileDescriptor descriptor, bool secure) {
   }
   ++context_.counters.connection_count;
   context_.scheduler.charge_write(0, context_.now);  // The packets that open and close it.
-  const WaiterId id = WaiterId{++accept_count_} << 32 | key;
+  const WaiterId id = context_.create_id(key);
   Connection& connection =
       slots_.insert_value({Connection(context_, id, std::move(descriptor), secure)}).connection;
   if (count > limit) {
-    connection.set_response(render_error(
+    connection.refuse_requests(render_error(
         503, {"overloaded", "node has reached its limit of {} viewer connections", limit}));
     schedule_slot(key);
   }
@@ -310,19 +310,21 @@ void Worker::distribute_responses() {
 void Worker::send_progress() {
   for (ProgressQueue& queue = context_.progress_queue;
        !queue.empty() && queue.top().first <= context_.now;) {
-    Slot* slot = find_slot(queue.top().second);
+    const WaiterId id = queue.top().second;
     queue.pop();
-    if (slot != nullptr) slot->connection.send_progress();
+    const auto key = static_cast<SlotKey>(id);
+    Slot* slot = slots_.find_value(key);
+    if (slot != nullptr && slot->connection.send_progress(id)) schedule_slot(key);
   }
 }
 
 void Worker::set_response(WaiterId id, const ResponsePointer& response) {
-  Slot* slot = find_slot(id);
-  if (slot == nullptr) return;
+  const auto key = static_cast<SlotKey>(id);
+  Slot* slot = slots_.find_value(key);
+  if (slot == nullptr || !slot->connection.set_response(id, response)) return;
   // A playlist has waited for its barrier, and the request for a segment follows.
   if (!response->accepts_ranges) delay_acknowledgements(slot->connection.get_descriptor());
-  slot->connection.set_response(response);
-  schedule_slot(static_cast<SlotKey>(id));
+  schedule_slot(key);
 }
 
 Worker::Slot* Worker::find_slot(WaiterId id) {
@@ -426,7 +428,7 @@ bool Worker::run_granted_connections() {
     const auto grant = context_.scheduler.take_grant(context_.now);
     if (!grant) return false;
     const auto key = static_cast<SlotKey>(grant->waiter_id);
-    slots_.find_value(key)->connection.grant_bytes(grant->size);
+    slots_.find_value(key)->connection.grant_bytes(grant->waiter_id, grant->size);
     run_connection(key);
   }
   return true;

@@ -118,8 +118,7 @@ class Worker {
   std::deque<WaiterId> handshake_queue_;
   TimeDivider time_divider_;
   MonotonicTime next_handshake_time_ = kDistantPast;
-  std::uint32_t accept_count_ = 0;  // Distinguishes successive connections in one slot.
-  bool has_body_files_ = false;     // As of the last tick.
+  bool has_body_files_ = false;  // As of the last tick.
   MonotonicTime next_tick_time_ = kDistantPast;
   Duration playing_time_{};                    // Spent on playing connections in this iteration.
   std::optional<MonotonicTime> backlog_time_;  // When the last iteration left segments waiting.
