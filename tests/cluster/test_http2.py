@@ -14,7 +14,7 @@ def test_curl_and_h2load_get_the_same_responses_as_over_http_1_1(cluster, clip_p
     generate_clip(clip_path, 2)
     channel, node = create_video_channel(cluster, options=["--low-latency"]), cluster.nodes[0]
     start_ffmpeg("rtmp", node, channel)
-    fetch_body(node, "final/source/playlist.m3u8?_HLS_msn=1&_HLS_part=0")
+    fetch_body(node, "final/source/playlist.m3u8?_HLS_msn=0")
     directory_url = f"https://{node['host']}:{node['https_port']}/live/final/source"
     curl = ["curl", "-sS", "--noproxy", "*", "--cacert", cluster.directory / "https-ca.pem"]
     curl += ["-w", "%{http_version} %{http_code}"]

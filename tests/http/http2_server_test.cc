@@ -235,7 +235,7 @@ TEST_F(Http2ServerTest, ClosesClientThatStopsReadingAndReleasesBody) {
 }
 
 TEST_F(Http2ServerTest, ClosesIdleConnectionButNotOneThatAwaitsTheCore) {
-  start_server({.idle_timeout = 1s, .response_timeout = 1500ms});
+  start_server({.idle_timeout = 2s, .response_timeout = 3s});
   Http2Client client = connect_client();
   EXPECT_EQ(client.fetch_target(kHeldReload).status, 503);
   EXPECT_EQ(client.read_until_closed(), NGHTTP2_NO_ERROR);
@@ -252,22 +252,20 @@ TEST_F(Http2ServerTest, TimesOutIncompleteRequestAndIncompleteHeader) {
   EXPECT_TRUE(wait_for_connection_count(0));
 }
 
-TEST_F(Http2ServerTest, RejectsBadRequestButCompletesEarlierStreams) {
-  start_server({.response_timeout = 60s});
+TEST_F(Http2ServerTest, RejectsBadRequestsAndKeepsTheConnection) {
+  start_server();
+  Http2Client client = connect_client();
   const std::map<int, Http2Client::Fields> cases{
       {400, {}},
       {405, {{":method", "POST"}}},
       {431, {{"cookie", std::string(kMaxHeaderSize, 'a')}}}};
   for (const auto& [status, fields] : cases) {
-    Http2Client client = connect_client();
-    const std::int32_t reload = client.send_request(kHeldReload);
     const std::int32_t id = client.submit_request(kSegment, fields, /*flags=*/0);
     client.send_frames(format_frame(NGHTTP2_DATA, /*flags=*/0, id, "body"));
     EXPECT_EQ(client.read_response(id).status, status);
-    answer_held_request({.status = 200, .body = create_body("#EXTM3U\n")});
-    EXPECT_EQ(client.read_response(reload).body, "#EXTM3U\n");
-    EXPECT_EQ(client.read_until_closed(), NGHTTP2_NO_ERROR);
+    EXPECT_EQ(client.get_response(id).close_code, NGHTTP2_NO_ERROR);
   }
+  EXPECT_EQ(client.fetch_target(kPlaylist).status, 200);
 }
 
 TEST_F(Http2ServerTest, RefusesStreamsBeyondTheLimitOfRetainedFields) {
@@ -362,11 +360,14 @@ TEST_F(Http2ServerTest, DeflectsFirstPlaylistRequestAndPingsWhileResponseIsLate)
   EXPECT_EQ(client.read_response(id).body, "#EXTM3U\n");
 }
 
-TEST_F(Http2ServerTest, EndsTls12ConnectionAfterResponseAtUsageLimit) {
-  start_server({.tls = {.key_usage_limit = 100'000}});
+TEST_F(Http2ServerTest, EndsTls12ConnectionAfterItsStreamsAtUsageLimit) {
+  start_server({.tls = {.key_usage_limit = 100'000}, .response_timeout = 60s});
   Http2Client client = connect_client({.max_tls_version = TLS1_2_VERSION});
+  const std::int32_t reload = client.send_request(kHeldReload);
   EXPECT_TRUE(client.fetch_target(kSegment).body == *segment_);
   EXPECT_TRUE(client.fetch_target(kSegment).body == *segment_);
+  answer_held_request({.status = 200, .body = create_body("#EXTM3U\n")});
+  EXPECT_EQ(client.read_response(reload).body, "#EXTM3U\n");
   EXPECT_EQ(client.read_until_closed(), NGHTTP2_NO_ERROR);
 }
 

@@ -35,8 +35,8 @@ void Exchange::handle_request(ViewerState& viewer, Request request) {
   request_resource(viewer, request.target, /*is_repeated=*/false);
 }
 
-void Exchange::reject_request(ResponsePointer response, Method method) {
-  options_ = {.method = method};
+void Exchange::reject_request(ResponsePointer response, RequestOptions options) {
+  options_ = std::move(options);
   set_response(std::move(response));
 }
 

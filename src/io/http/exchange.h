@@ -50,8 +50,8 @@ class Exchange {
   [[nodiscard]] ViewerAccess take_access() { return std::move(access_); }
 
   void handle_request(ViewerState& viewer, Request request);
-  // Answers a request that cannot be served, and ends the connection.
-  void reject_request(ResponsePointer response, Method method = Method::kGet);
+  // Answers a request that cannot be served. With the default `options`, the connection ends.
+  void reject_request(ResponsePointer response, RequestOptions options = {});
   void set_response(ResponsePointer response);
 
   // True if the response is late, and the client should get a byte. Then call record_progress.

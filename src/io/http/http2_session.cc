@@ -133,9 +133,9 @@ struct Http2Session::Callbacks {
 
   static int receive_body(nghttp2_session* session, std::uint8_t, std::int32_t stream_id,
                           const std::uint8_t*, std::size_t, void*) {
-    if (Stream* stream = find_receiving_stream(session, stream_id)) {
+    Stream* stream = find_receiving_stream(session, stream_id);
+    if (stream != nullptr && !stream->error) {
       stream->error = render_request_error(create_body_error());
-      stream->phase = Stream::Phase::kReceived;
     }
     return 0;
   }
@@ -143,7 +143,11 @@ struct Http2Session::Callbacks {
   static int receive_frame(nghttp2_session* session, const nghttp2_frame* frame, void* self) {
     Stream* stream = find_receiving_stream(session, frame->hd.stream_id);
     if (stream == nullptr) return 0;
-    if (stream->error || ends_stream(*frame)) stream->phase = Stream::Phase::kReceived;
+    // An error waits for the first DATA frame, which ends a short body. curl 7.88 discards a
+    // response that precedes the end of its request.
+    if (ends_stream(*frame) || (stream->error && frame->hd.type == NGHTTP2_DATA)) {
+      stream->phase = Stream::Phase::kReceived;
+    }
     if (frame->hd.type == NGHTTP2_HEADERS) get_session(self).finish_header(*stream);
     return 0;
   }
@@ -404,9 +408,10 @@ void Http2Session::start_request(Stream& stream) {
   if (is_closing_) return reset_stream(stream, NGHTTP2_REFUSED_STREAM);
   stream.phase = Stream::Phase::kServing;
   stream.deadline = MonotonicTime::max();
-  if (refusal_ || stream.error) {
-    return stream.exchange.reject_request(refusal_ ? refusal_ : stream.error,
-                                          stream.options.method);
+  if (const ResponsePointer& error = refusal_ ? refusal_ : stream.error) {
+    // A bad request leaves the framing intact, but an incomplete header blocks all other frames.
+    return stream.exchange.reject_request(
+        error, {.method = stream.options.method, .keep_alive = !refusal_ && error->status != 408});
   }
   stream.options.keep_alive = !tls_.has_exhausted_keys();
   stream.exchange.handle_request(viewer_,
