@@ -102,18 +102,19 @@ def measure_http2(command: list[str], pid: int, origin: str, targets: list[str],
     if subprocess.check_output(["curl", "-sS", "--noproxy", "*", "--cacert", ca_file, "-w",
                                 "%{http_version}", *urls]) != b"2".join([*bodies, b""]):
         raise SystemExit(f"expected the copied bodies over HTTP/2 from {origin}")
-    samples = []
+    samples: dict[str, tuple[float, float]] = {}
     report = ""
     with subprocess.Popen(command + urls, stdout=subprocess.PIPE, text=True) as load:
         for line in load.stdout or []:
             report += line
-            if re.search(r"Main benchmark duration is (started|over) for thread #0\b", line):
-                samples.append((read_cpu_seconds(pid), os.times().elapsed))
+            # Each thread prints both lines at about the same time.
+            if phase := re.search("Main benchmark duration is (started|over)", line):
+                samples.setdefault(phase[1], (read_cpu_seconds(pid), os.times().elapsed))
     result = re.search(r"(\d+) succeeded, 0 failed, 0 errored.* 0 3xx, 0 4xx, 0 5xx",
                        report, re.S)
     if load.returncode != 0 or not result or len(samples) != 2:
         raise SystemExit(f"expected only successful responses from h2load:\n{report}")
-    cpu_seconds, seconds = (end - start for start, end in zip(*samples))
+    cpu_seconds, seconds = (end - start for start, end in zip(*samples.values()))
     rate = int(result[1]) / cpu_seconds
     # h2load's byte counts include its warm-up.
     return rate, 1e9 / (rate * statistics.mean(map(len, bodies))), cpu_seconds / seconds
