@@ -19,16 +19,20 @@ const getElement = (id) => document.getElementById(id);
 const dialog = document.querySelector("dialog");
 let snapshot = null;
 
-async function fetchJson(path) {
+async function fetchResponse(path) {
   const response = await fetch(`/api/${path}?token=${location.hash.slice(1)}`, {
     cache: "no-store",
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   }).catch(() => {
     throw new Error("`vmesh dashboard` does not answer");
   });
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.message);
-  return body;
+  if (response.ok) return response;
+  const { code, message } = await response.json();
+  throw new Error(message, { cause: code });
+}
+
+async function fetchJson(path) {
+  return (await fetchResponse(path)).json();
 }
 
 function setStatus(text, severity) {
@@ -88,6 +92,25 @@ async function refreshDetails() {
     updateChildren(getElement("detail"), children);
 }
 
+async function loadThumbnail(name) {
+  const image = new Image();
+  image.alt = `The current picture of ${name}`;
+  image.src = URL.createObjectURL(await (await fetchResponse(`thumbnails/${name}`)).blob());
+  await image.decode().finally(() => URL.revokeObjectURL(image.src));
+  return image;
+}
+
+async function refreshThumbnail() {
+  if (!dialog.open) return;
+  const name = getElement("detail-name").textContent;
+  const child = await loadThumbnail(name).catch(({ cause, message }) => {
+    const reason = cause === "token_required" ? "the channel is signed" : message;
+    return createElement("p", "secondary", `No thumbnail: ${reason}`);
+  });
+  if (name === getElement("detail-name").textContent)
+    getElement("thumbnail").replaceChildren(child);
+}
+
 async function pollForever(refresh) {
   try {
     if (!document.hidden) await refresh();
@@ -100,6 +123,7 @@ getElement("channels").addEventListener("click", ({ target }) => {
   if (!target.matches("button")) return;
   getElement("detail-name").textContent = target.textContent;
   getElement("detail").replaceChildren();
+  getElement("thumbnail").replaceChildren();
   dialog.showModal();
   refreshDetails();
 });
@@ -108,3 +132,4 @@ getElement("filter").addEventListener("input", () => snapshot && renderChannels(
 getElement("metric").addEventListener("change", () => snapshot && renderCabinets());
 pollForever(refreshSnapshot);
 pollForever(refreshDetails);
+pollForever(refreshThumbnail);

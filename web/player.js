@@ -108,6 +108,11 @@ function describeFailure(error) {
   return [`Reconnecting after ${error.details}`, "warning"];
 }
 
+// The page's policy allows images only from its own node or proxy.
+function showThumbnail() {
+  video.poster = `${pathPrefix}/live/${channel}/${sessionPath}thumbnail.jpg`;
+}
+
 // Detaching hls.js empties the video element.
 function keepPicture() {
   if (video.readyState < video.HAVE_CURRENT_DATA) return;
@@ -318,6 +323,7 @@ function joinChannel(replacementText = null) {
     const { pathname, searchParams } = new URL(levels[0].url);
     admissionToken = searchParams.get("admitted");
     sessionPath = pathname.match(/\/(_[^/]+\/)[^/]+\/[^/]+$/)?.[1] ?? "";
+    if (!video.poster) showThumbnail(); // A signed channel's needs the session.
   });
   hls.on(Hls.Events.MANIFEST_PARSED, handleLevels);
   hls.once(Hls.Events.LEVEL_LOADED, checkEdgeAge);
@@ -389,6 +395,7 @@ async function handleNativeError() {
 
 document.title = `${channel} · vmesh`;
 setText("channel", channel);
+if (!pageQuery.has("token")) showThumbnail();
 if (Hls.isSupported()) {
   startPlayer();
 } else {

@@ -46,6 +46,8 @@ def test_dashboard_shows_priority_input_and_suspension(
     browser.wait_for_text("#channels .badge", "s late")
     browser.find_element("#channels button").click()
     browser.wait_for_text("#detail tr", "high\talways\tpublic\t320×180, 30 fps, ")
+    script = "return document.querySelector('#thumbnail img')?.naturalWidth"
+    wait_until(lambda: browser.driver.execute_script(script) == 320, "a thumbnail")
     browser.find_element("#close").click()
     cluster.run_command("channel", "update", "final", "--priority", "low", "--suspended")
     browser.wait_for_text("#channels tr", "final\tsuspended")

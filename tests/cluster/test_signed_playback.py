@@ -313,6 +313,11 @@ def test_players_play_with_a_token_and_the_page_explains_a_refusal(browser, clus
     browser.wait_for_text("#status", "needs a token")
     browser.driver.get(f"{page_url}?token={token}")
     wait_for_playback()
+    poster_url = wait_until(
+        lambda: next((url for url in list_requested_urls(browser) if url.endswith(".jpg")), None),
+        "a request for the poster",
+    )
+    assert fetch_answer(poster_url).headers["Content-Type"] == "image/jpeg"
     browser.find_element("#rewind").click()  # It joins again, with the session.
     wait_until(
         lambda: any(re.search(r"/final/_\w+/index.m3u8\?.*rewind=1", entry)

@@ -67,6 +67,16 @@ class RequestCoalescerTest : public testing::Test {
   RequestCoalescer coalescer_{{}};
 };
 
+TEST_F(RequestCoalescerTest, SharesAThumbnailForOneSecond) {
+  constexpr std::string_view kThumbnail = "/live/a/thumbnail.jpg";
+  EXPECT_THAT(send_response(submit_early_and_late(kThumbnail), 200),
+              ElementsAre(Pair(1, 200), Pair(2, 200)));
+  now_ += 999ms;
+  EXPECT_EQ(submit_request("/live/a/thumbnail.jpg?time=1"), 200);
+  now_ += 1ms;
+  EXPECT_EQ(submit_request(kThumbnail), 0);
+}
+
 TEST_F(RequestCoalescerTest, IssuesThePollsOfPlayingViewersTogetherOncePerInterval) {
   now_ += 25ms;
   submit_poll(kPlaylist, 1);

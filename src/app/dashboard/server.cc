@@ -7,6 +7,7 @@
 #include <future>
 #include <list>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "core/channel.h"
@@ -23,6 +24,8 @@ namespace {
 constexpr const char* kHost = "127.0.0.1";
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kChannelListInterval = 3s;
+constexpr Duration kThumbnailTimeout = 7s;
+constexpr Duration kThumbnailHedgeDelay = 1s;
 constexpr std::size_t kMaxChannelQueryCount = 8;
 
 std::int64_t get_unix_time_ms() {
@@ -47,6 +50,7 @@ class Server::Implementation {
     }
     add_protected_route("/api/snapshot", &Implementation::send_snapshot);
     add_protected_route("/api/channels/*", &Implementation::query_channel);
+    add_protected_route("/api/thumbnails/*", &Implementation::query_thumbnail);
     url_ = fmt::format("http://{}:{}/#{}", kHost, server_.get_port(), token_);
     io_thread_ = std::jthread([this](const std::stop_token& stop_token) {
       const std::stop_callback callback(stop_token, [this] { io_context_.stop(); });
@@ -60,6 +64,11 @@ class Server::Implementation {
 
  private:
   using Handler = void (Implementation::*)(const net::AdminRequest&, const net::AdminResponder&);
+  struct QueryNodes {
+    std::vector<net::HttpAddress> admin_addresses;
+    std::vector<net::HttpAddress> viewer_addresses;
+  };
+  using Query = std::function<net::AdminReply(const std::string& channel, const QueryNodes&)>;
 
   void add_protected_route(std::string path, Handler handler) {
     server_.add_public_route(
@@ -80,17 +89,37 @@ class Server::Implementation {
   }
 
   void query_channel(const net::AdminRequest& request, const net::AdminResponder& respond) {
+    start_query(request, respond, [this](const std::string& name, const QueryNodes& nodes) {
+      return net::AdminReply{.body = admin_.get_channel(name, nodes.admin_addresses).dump()};
+    });
+  }
+
+  void query_thumbnail(const net::AdminRequest& request, const net::AdminResponder& respond) {
+    start_query(request, respond, [](const std::string& name, const QueryNodes& nodes) {
+      const net::ClientResponse response = net::send_hedged_request(
+          nodes.viewer_addresses,
+          {.target = fmt::format("/live/{}/thumbnail.jpg", name), .timeout = kThumbnailTimeout},
+          kThumbnailHedgeDelay);
+      if (response.status == 0) throw Error("unavailable", "no node answered: {}", response.error);
+      return net::AdminReply{response.status, response.body,
+                             response.status == 200 ? "image/jpeg" : "application/json"};
+    });
+  }
+
+  void start_query(const net::AdminRequest& request, const net::AdminResponder& respond,
+                   Query query) {
     check_name("channel", request.parameter);
     channel_queries_.remove_if(
-        [](const auto& query) { return query.wait_for(0s) == std::future_status::ready; });
+        [](const auto& future) { return future.wait_for(0s) == std::future_status::ready; });
     if (channel_queries_.size() >= kMaxChannelQueryCount) {
       return respond(net::create_error_reply(503, "overloaded", "too many queries are waiting"));
     }
     const std::scoped_lock lock(mutex_);
     channel_queries_.push_back(std::async(
-        std::launch::async, [this, respond, name = request.parameter, nodes = query_nodes_] {
+        std::launch::async,
+        [query = std::move(query), respond, name = request.parameter, nodes = query_nodes_] {
           try {
-            respond({.body = admin_.get_channel(name, nodes).dump()});
+            respond(query(name, nodes));
           } catch (const Error& error) {
             respond(net::create_error_reply(503, error.get_code(), error.get_message()));
           }
@@ -133,14 +162,18 @@ class Server::Implementation {
   // Selects one responsive node in each of a few cabinets.
   void select_query_nodes(const Json& nodes) {
     constexpr std::size_t kCabinetCount = 4;
-    std::map<std::string, net::HttpAddress> addresses;
+    std::set<std::string> cabinets;
+    QueryNodes selection;
     for (const Json& node : nodes) {
-      if (node.at("up") != true || addresses.size() == kCabinetCount) continue;
-      addresses[node.at("cabinet")] = {node.at("host"), node.at("admin_port")};
+      if (node.at("up") != true || cabinets.size() == kCabinetCount ||
+          !cabinets.insert(node.at("cabinet").get<std::string>()).second) {
+        continue;
+      }
+      selection.admin_addresses.push_back({node.at("host"), node.at("admin_port")});
+      selection.viewer_addresses.push_back({node.at("host"), node.at("http_port")});
     }
     const std::scoped_lock lock(mutex_);
-    query_nodes_.clear();
-    for (const auto& [cabinet, address] : addresses) query_nodes_.push_back(address);
+    query_nodes_ = std::move(selection);
   }
 
   const client::AdminClient admin_;
@@ -157,7 +190,7 @@ class Server::Implementation {
   std::mutex mutex_;  // Guards the next two members.
   net::AdminReply snapshot_reply_ =
       net::create_error_reply(503, "unavailable", "waiting for the controllers");
-  std::vector<net::HttpAddress> query_nodes_;
+  QueryNodes query_nodes_;
   std::condition_variable_any poll_condition_;
 
   // Last, so that their threads end first.

@@ -161,6 +161,15 @@ void DeliveryHost::report_certificate_reload(const std::string& error) {
        .detail = error});
 }
 
+// Thread-safe.
+void DeliveryHost::post_thumbnail(delivery::ThumbnailResult result) {
+  boost::asio::post(loop_.get_io_context(), [this, result = std::move(result)]() mutable {
+    handle_updates();
+    input_time_ = MonotonicClock::now();
+    execute_effects(core_.handle_thumbnail(std::move(result), input_time_));
+  });
+}
+
 void DeliveryHost::run_loop() {
   sample_resources();
   loop_.run(
@@ -210,6 +219,7 @@ void DeliveryHost::execute_effects(std::vector<Effect> effects) {
   }
   viewer_server_.execute(std::move(responses));
   log_mailbox_.post_batch(core_.take_requests());
+  if (auto job = core_.take_thumbnail_job()) thumbnail_worker_.start_job(*std::move(job));
   const std::uint64_t total = transport_.get_statistics().sent_bytes;
   const std::uint64_t size = total - std::exchange(charged_peer_bytes_, total);
   if (size > 0) viewer_server_.charge_peer_bytes(size);

@@ -10,6 +10,7 @@
 #include "host/mailbox.h"
 #include "host/node_config.h"
 #include "host/process.h"
+#include "host/thumbnail_worker.h"
 #include "http/viewer_server.h"
 #include "net/peer_transport.h"
 #include "node/delivery_core.h"
@@ -53,6 +54,7 @@ class DeliveryHost {
 
   [[nodiscard]] Snapshot get_snapshot() const;
   void report_certificate_reload(const std::string& error);
+  void post_thumbnail(delivery::ThumbnailResult result);
 
   // These run on the delivery thread.
   void run_loop();
@@ -83,6 +85,7 @@ class DeliveryHost {
   mutable std::mutex snapshot_mutex_;
   Snapshot snapshot_;
   std::exception_ptr error_;
+  ThumbnailWorker thumbnail_worker_{std::bind_front(&DeliveryHost::post_thumbnail, this)};
   http::ViewerServer viewer_server_;
   std::thread thread_;
 };

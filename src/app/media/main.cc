@@ -10,6 +10,7 @@
 #include "media/clip_generator.h"
 #include "media/demuxer.h"
 #include "media/srt_gateway.h"
+#include "media/thumbnail_server.h"
 #include "media/transcode_server.h"
 
 int main(int argc, char** argv) {
@@ -18,6 +19,8 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   app.add_subcommand("transcode", "Transcode one channel for the node on standard input")
       ->callback(vmesh::media::run_transcode_server);
+  app.add_subcommand("thumbnail", "Make thumbnails for the node on standard input")
+      ->callback(vmesh::media::run_thumbnail_server);
   app.add_subcommand("generate", "Write endless test video as FLV to standard output")
       ->callback(vmesh::media::run_clip_generator);
 

@@ -7,19 +7,15 @@
 #include <numeric>
 
 #include "codec/display.h"
+#include "codec/fmp4_constants.h"
 #include "codec/media_config.h"
 #include "core/big_endian.h"
 
 namespace vmesh::codec {
 namespace {
 
-constexpr std::uint32_t kVideoTrackId = 1;
-constexpr std::uint32_t kAudioTrackId = 2;
-constexpr std::uint32_t kBoxHeaderSize = 8;
 constexpr std::uint32_t kFixedPointOne = 0x10000;
 constexpr std::uint32_t kVersionOne = 1U << 24U;  // In a full box's first word, before its flags.
-constexpr std::uint32_t kSyncSampleFlags = 0x02000000;
-constexpr std::uint32_t kNonSyncSampleFlags = 0x01010000;
 
 using Integers = std::initializer_list<std::int64_t>;
 

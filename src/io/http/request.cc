@@ -204,6 +204,7 @@ std::optional<Resource> match_channel_path(std::string_view channel, std::string
     return parse_playlist_query({Kind::kJoin, channel, {}, std::nullopt, query}, query);
   }
   if (path == "steering.json") return Resource{Kind::kSteering, channel, {}, std::nullopt, query};
+  if (path == "thumbnail.jpg") return Resource{Kind::kThumbnail, channel};
   if (path == "catalog.json") {
     return Resource{
         Kind::kCatalog, channel, {}, std::nullopt, find_parameter(query, "known").value_or("")};

@@ -23,6 +23,7 @@ ContentKind get_content_kind(const Resource& resource) {
     return resource.is_relative ? ContentKind::kRelativeJoin : ContentKind::kJoin;
   if (resource.kind == Kind::kSteering || resource.kind == Kind::kCatalog)
     return ContentKind::kSteering;
+  if (resource.kind == Kind::kThumbnail) return ContentKind::kThumbnail;
   if (resource.kind == Kind::kInitialization || resource.fragmented_mp4) return ContentKind::kMp4;
   if (resource.kind == Kind::kSegment) return ContentKind::kSegment;
   return resource.sequence ? ContentKind::kBlockingPlaylist : ContentKind::kPlaylist;
@@ -30,13 +31,17 @@ ContentKind get_content_kind(const Resource& resource) {
 
 // True if `response` is also correct for a request that arrived after the core computed it.
 bool is_valid_for_late_request(const Resource& resource, const SharedResponse& response) {
-  if (resource.kind == Kind::kInitialization) return response.status == 200;
+  if (resource.kind == Kind::kInitialization || resource.kind == Kind::kThumbnail) {
+    return response.status == 200;
+  }
   if (!resource.sequence || response.status == 404 || response.status == 400) return false;
   // The viewer may have seen a later playlist at another node, whatever its _HLS_msn is.
   return resource.kind == Kind::kSegment || response.status != 200;
 }
 
-bool is_immutable(Kind kind) { return kind == Kind::kSegment || kind == Kind::kInitialization; }
+bool is_cacheable(Kind kind) {
+  return kind == Kind::kSegment || kind == Kind::kInitialization || kind == Kind::kThumbnail;
+}
 
 bool is_blocking_reload(const ViewerRequest& request) {
   return request.kind == Kind::kPlaylist && request.sequence;
@@ -122,7 +127,7 @@ void RequestCoalescer::handle_response(const ViewerResponse& response, Monotonic
   const ResponsePointer rendered =
       render_response(pending.request, response, get_content_kind(resource));
   const bool is_current = pending.generation == generation_;
-  if (is_current && rendered->status == 200 && is_immutable(resource.kind)) {
+  if (is_current && rendered->status == 200 && is_cacheable(resource.kind)) {
     store_cached(resource, rendered, now);
   }
   if (is_current && rendered->status == 200) store_last_segment(pending.request, response, now);
@@ -231,7 +236,7 @@ const std::string& RequestCoalescer::format_key(const Resource& resource) {
 }
 
 ResponsePointer RequestCoalescer::find_cached(const Resource& resource, MonotonicTime now) {
-  if (!is_immutable(resource.kind)) return nullptr;
+  if (!is_cacheable(resource.kind)) return nullptr;
   const auto entry = cache_.find(format_key(resource));
   if (entry == cache_.end() || now >= entry->second.expiry_time) return nullptr;
   return entry->second.response;

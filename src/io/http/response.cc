@@ -148,7 +148,12 @@ ResponsePointer render_response(const ViewerRequest& request, const ViewerRespon
     }
     return rendered;
   }
-  if (response.policy || !request.recorder_token.empty()) {
+  if (kind == ContentKind::kThumbnail) {
+    rendered->fields += fmt::format(
+        "Content-Type: image/jpeg\r\nX-Content-Type-Options: nosniff\r\n"
+        "Cache-Control: {}, max-age={}\r\n",
+        response.policy ? "private" : "public", response.retry_after_s);
+  } else if (response.policy || !request.recorder_token.empty()) {
     rendered->fields += get_private_fields(kind);
   } else {
     rendered->fields += get_content_fields(kind);

@@ -22,6 +22,7 @@ enum class ContentKind : std::uint8_t {
   kBlockingPlaylist,
   kSegment,
   kMp4,
+  kThumbnail,
   kSteering
 };
 

@@ -178,6 +178,9 @@ void DeliveryService::dispatch_request(const ViewerRequest& request,
     return serve_recorder(request, config, arrival_time);
   }
   if (!access_.admit_request(request, config)) return;
+  if (request.kind == ViewerRequest::Kind::kThumbnail) {
+    return thumbnails_.handle_request(request, config, overload_.is_refusing_rewind(config));
+  }
   overload_.register_ladder(config);
   if (request.kind == ViewerRequest::Kind::kInitialization && config.codec() == pb::CODEC_H264) {
     context_.emit(create_initialization_response(request));
@@ -337,6 +340,7 @@ void DeliveryService::handle_stream_change(Stream& stream,
   responder_.answer_held_requests(stream, results);
   variant_reader_.handle_change(stream.get_log_id().channel_id);
   broadcast_reader_.handle_change(stream.get_log_id().channel_id);
+  picture_reader_.handle_change(stream.get_log_id(), results);
 }
 
 }  // namespace vmesh::delivery

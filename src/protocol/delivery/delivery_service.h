@@ -9,6 +9,7 @@
 #include "delivery/serving/broadcast_reader.h"
 #include "delivery/serving/media_responder.h"
 #include "delivery/serving/steering_snapshot.h"
+#include "delivery/thumbnail/picture_reader.h"
 #include "log/saved_segments.h"
 #include "runtime/channel_resolver.h"
 #include "runtime/context.h"
@@ -57,6 +58,8 @@ class DeliveryService {
   [[nodiscard]] SteeringSnapshotPointer find_steering_snapshot() const {
     return steering_.find_snapshot();
   }
+  // The host runs its jobs.
+  [[nodiscard]] ThumbnailScheduler& get_thumbnails() { return thumbnails_; }
   [[nodiscard]] const OverloadManager& get_overload_manager() const { return overload_; }
   [[nodiscard]] std::uint64_t get_cache_size_bytes() const {
     return streams_.get_cache_size_bytes();
@@ -95,6 +98,8 @@ class DeliveryService {
   MediaResponder responder_;
   VariantReader variant_reader_;
   BroadcastReader broadcast_reader_{context_, streams_};
+  PictureReader picture_reader_{context_, streams_, thumbnails_};
+  ThumbnailScheduler thumbnails_{context_, picture_reader_};
   AdmissionService admission_;
   PeerLimiter peer_limiter_;
   Throttle sweep_throttle_;

@@ -81,6 +81,13 @@ class DeliveryCore::Services {
     return finish_input();
   }
 
+  std::vector<Effect> handle_thumbnail(delivery::ThumbnailResult result, MonotonicTime now) {
+    context_.set_time(now);
+    delivery_.get_thumbnails().handle_result(std::move(result));
+    return finish_input();
+  }
+  auto take_thumbnail_job() { return delivery_.get_thumbnails().take_job(); }
+
   [[nodiscard]] MonotonicTime get_next_tick_time() const {
     const Duration interval = context_.is_stopping() ? kStoppingTickInterval : kIdleTickInterval;
     return std::max({std::min(context_.get_wakeup_time(), tick_time_ + interval),
@@ -226,6 +233,15 @@ std::vector<Effect> DeliveryCore::handle(std::vector<LogUpdate> updates, Monoton
 }
 
 DeliveryRequests DeliveryCore::take_requests() { return services_->take_requests(); }
+
+std::optional<delivery::ThumbnailJob> DeliveryCore::take_thumbnail_job() {
+  return services_->take_thumbnail_job();
+}
+
+std::vector<Effect> DeliveryCore::handle_thumbnail(delivery::ThumbnailResult result,
+                                                   MonotonicTime now) {
+  return services_->handle_thumbnail(std::move(result), now);
+}
 
 MonotonicTime DeliveryCore::get_next_tick_time() const { return services_->get_next_tick_time(); }
 

@@ -2,10 +2,12 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "core/settings.h"
 #include "core/time.h"
+#include "delivery/thumbnail/thumbnail_job.h"
 #include "node/core_messages.h"
 #include "runtime/inputs.h"
 #include "runtime/link_estimate.h"
@@ -39,6 +41,11 @@ class DeliveryCore {
   [[nodiscard]] std::vector<Effect> handle(std::vector<LogUpdate> updates, MonotonicTime now);
   // Call after each call of handle.
   [[nodiscard]] DeliveryRequests take_requests();
+
+  // Call after each input. Returns nullopt until the previous job has had its result.
+  [[nodiscard]] std::optional<delivery::ThumbnailJob> take_thumbnail_job();
+  [[nodiscard]] std::vector<Effect> handle_thumbnail(delivery::ThumbnailResult result,
+                                                     MonotonicTime now);
 
   // When the next Tick is due. May change after each call of handle or take_requests.
   [[nodiscard]] MonotonicTime get_next_tick_time() const;

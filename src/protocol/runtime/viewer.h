@@ -60,7 +60,8 @@ struct ViewerRequest {
     kSegment,
     kInitialization,
     kSteering,
-    kCatalog
+    kCatalog,
+    kThumbnail
   };
 
   RequestId request_id = 0;
@@ -116,9 +117,9 @@ struct ViewerResponse {
   RequestId request_id = 0;
   int status = 0;  // HTTP status code. The body of an error is JSON {"code", "message"}.
   std::shared_ptr<const std::string> body;
-  std::string etag;            // Segments only, without quotes.
+  std::string etag;            // Segments and thumbnails only, without quotes.
   std::string location;        // Redirects only.
-  int retry_after_s = 0;       // 503 only.
+  int retry_after_s = 0;       // Of a 503; or for how long a thumbnail may be cached.
   Sequence next_sequence = 0;  // Media playlists only: one more than the last listed segment.
   std::shared_ptr<const std::string> gzip_body;  // If set, `body` in gzip format.
   PolicyVersion required_policy;                 // That of the newest media in the response.
