@@ -71,7 +71,7 @@ TEST_F(PictureSelectionTest, PrefersTheLargestRenditionWithAKeyframeToALongGop) 
 
 TEST_F(PictureSelectionTest, SkipsSegmentsWhoseDateIsOldOrInTheFuture) {
   get_segment(3).mutable_media()->set_unix_time_ms(kStartTimeMs - 5001);
-  get_segment(2).mutable_media()->set_unix_time_ms(kStartTimeMs);
+  get_segment(2).mutable_media()->set_unix_time_ms(kStartTimeMs + 1001);
   EXPECT_EQ(describe_selection(), "1:640x360");
   for (const std::size_t index : {0, 1}) get_segment(index) = get_segment(3);
   EXPECT_EQ(describe_selection(), "none");
@@ -139,6 +139,7 @@ class PictureReaderTest : public testing::Test {
           ThumbnailResult result;
           for (const codec::VideoSample& sample : job->samples) result.jpeg += sample.data;
           scheduler.handle_result(result);
+          network->execute_effects(node_id);
         }
       }
     }
@@ -220,10 +221,11 @@ TEST_F(PictureReaderTest, OverloadedNodeShedsThumbnailsWhileItServesSegments) {
                                     .rendition = "720p",
                                     .sequence = network->live_edge.next_sequence() - 1,
                                     .fragmented_mp4 = true});
+  run_for(1s);
   EXPECT_EQ(network->wait_for_response(request_id).status, 200);
   network->egress_bps[kEdge] = 0;
   run_for(30s);
-  EXPECT_EQ(get_thumbnail().status, 200);
+  EXPECT_EQ(*get_thumbnail().body, "32a ");
 }
 
 TEST_F(PictureReaderTest, EveryRequestGetsARecentPictureOrAnErrorUnderRandomFaults) {
@@ -233,7 +235,7 @@ TEST_F(PictureReaderTest, EveryRequestGetsARecentPictureOrAnErrorUnderRandomFaul
     std::mt19937_64 random(seed);
     const std::vector<NodeId> node_ids = network->get_node_ids();
     gop_length = 1 + random() % 10;
-    date_offset = seed % 2 == 0 ? 0s : -1h;
+    date_offset = std::array<Duration, 3>{0s, 2500ms, -1h}.at(seed % 3);
     network->max_jitter = 30ms;
     std::map<RequestId, Duration> request_times;
     for (int index = 0; index < 300; ++index) {

@@ -129,6 +129,8 @@ class TestNetwork {
   Duration measure_delivery(const std::vector<NodeId>& node_ids);
 
   void inject_message(const NodeId& source, const NodeId& destination, pb::DeliveryMessage body);
+  // Call after a direct call of the node's service.
+  void execute_effects(const NodeId& node_id);
 
   pb::ChannelConfig config;
   pb::LiveEdge live_edge;
@@ -160,7 +162,6 @@ class TestNetwork {
     SendMessage send;
   };
 
-  void execute_effects(const NodeId& node_id);
   void transmit_message(const NodeId& source, SendMessage send);
   void run_step();
 

@@ -65,6 +65,8 @@ std::string create_thumbnail(int socket) {
     pb::TranscodeResponse response;
     response.add_packets()->set_data(create_thumbnail(socket));
     std::ignore = codec::write_message(socket, response);
+  } catch (const Error& error) {
+    send_failure(socket, error.get_message());
   } catch (const std::exception& error) {
     send_failure(socket, error.what());
   }

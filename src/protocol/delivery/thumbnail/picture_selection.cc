@@ -6,21 +6,24 @@
 
 #include "codec/display.h"
 #include "codec/placeholder_tracks.h"
+#include "delivery/serving/playlist.h"
 
 namespace vmesh::delivery {
 namespace {
 
 // The date of a segment that ends further in the future says nothing about its age.
-constexpr Duration kMaxDateLead = 1s;
+constexpr Duration kMaxDateLead = 3s;
 constexpr int kMaxRoundingError = 2;  // In pixels.
 
-// Dates follow the publisher's clock, which drifts. The barrier's bound needs no clock.
+// Dates follow the publisher's clock, which drifts, and lead after an initial burst of frames. So
+// the next segment may be due whatever they say. The barrier's bound needs no clock.
 MonotonicTime estimate_start_time(const pb::SegmentInfo& info, const AgeEvidence& evidence) {
   const Duration duration = std::chrono::microseconds(info.duration_us());
   const Duration end_age =
       std::chrono::milliseconds(evidence.unix_time_ms - info.media().unix_time_ms()) - duration;
   MonotonicTime end_time = kDistantPast;
-  if (end_age >= -kMaxDateLead) end_time = evidence.now - std::max(end_age, Duration::zero());
+  if (end_age >= -kMaxDateLead)
+    end_time = evidence.now - std::max<Duration>(end_age, kTargetDuration);
   if (info.sequence() >= evidence.next_sequence) {
     end_time = std::max(end_time, evidence.barrier_time);
   }
