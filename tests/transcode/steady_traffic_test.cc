@@ -75,6 +75,14 @@ TEST_F(SteadyTrafficTest, IncompleteBatchIsCommittedAfterDisconnect) {
   EXPECT_EQ(get_log_status("a", kFrameLog).tail().state().frames().next_frame_index(), 1);
 }
 
+TEST_F(SteadyTrafficTest, BatchThatWaitedForLateFramesIsAcknowledgedAtOnce) {
+  start_stream();
+  send_frames(2 * kFps + 2);
+  for (batch_sizes.clear(); batch_sizes.empty();) advance_time(10ms);
+  ASSERT_THAT(batch_sizes, ElementsAre(2));
+  EXPECT_EQ(describe_last_reply(), "ACK 22");
+}
+
 TEST_F(SteadyTrafficTest, ReplicaAnswersEverySecondHeartbeatWhileItsRepliesArrive) {
   config.set_low_latency(true);  // It has no slack, so its heartbeats have the shortest interval.
   start_stream();

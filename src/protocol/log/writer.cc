@@ -160,6 +160,7 @@ void Writer::add_to_batch(pb::Record record, MonotonicTime deadline,
                       get_overload_batch_duration(
                           context_, *context_.get_directory().find_channel(log_id_.channel_id)));
   }
+  if (batch_.empty()) batch_start_time_ = context_.get_time();
   batch_bytes_ += get_record_size(record);
   batch_.push_back(std::move(record));
   batch_deadline_ = std::min(batch_deadline_, deadline);
@@ -256,8 +257,10 @@ Duration Writer::compute_reply_delay() const {
   for (const auto& [node_id, replica] : replicas_) {
     time = std::min(time, replica.renewal_time + context_.get_settings().heartbeat_interval);
   }
-  const Duration expected_gap =  // Batches shrink.
-      std::ssize(batch_) * Duration(1s) / std::max(state_.frames().fps(), 1U);
+  // Batches shrink. One that has waited for late frames has used up the time for its ACK.
+  const Duration expected_gap =
+      std::max(std::ssize(batch_) * Duration(1s) / std::max(state_.frames().fps(), 1U),
+               now - batch_start_time_);
   return time - now > expected_gap + kUrgentHeartbeatInterval ? time - now : Duration::zero();
 }
 

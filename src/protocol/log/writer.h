@@ -151,6 +151,7 @@ class Writer final : public LeaseHolder {
   pb::LogState state_;
   std::vector<pb::Record> batch_;  // Not sent yet.
   std::size_t batch_bytes_ = 0;
+  MonotonicTime batch_start_time_;  // When its first record was appended.
   MonotonicTime batch_deadline_ = MonotonicTime::max();
   Duration batch_frame_delay_ = Duration::max();  // 0 unless all of batch_ was appended lazily.
   std::deque<pb::Record> uncommitted_;
