@@ -37,20 +37,20 @@ TEST_F(LadderTest, ChunksEndAtSameFramesAndLeaveTogether) {
   start_ladder(10ms);
   send_frames(2 * kFps);
   EXPECT_EQ(pushed_frame_count, 2 * kFps);
+  ASSERT_EQ(send_times.erase(0), 1);  // The segment's last chunks.
   ASSERT_THAT(send_times, Each(testing::Pair(testing::_, testing::SizeIs(3))));
-  ASSERT_GT(send_times.size(), 4);
+  ASSERT_GT(send_times.size(), 3);
   for (const auto& [frame_count, times] : send_times) {
     EXPECT_THAT(times, Each(times[0])) << "frame_count=" << frame_count;
   }
 }
 
-TEST_F(LadderTest, LastChunkWaitsOnlyBrieflyForSlowerRendition) {
+TEST_F(LadderTest, LastChunkWaitsForNoOtherRendition) {
   frame_cost_us = 40'000;
   start_ladder(20ms);
   send_frames(2 * kFps);
   const std::vector<MonotonicTime>& times = send_times.at(0);
-  // The encoders finish 20 ms apart, and timers have steps of 10 ms.
-  EXPECT_THAT(times, ElementsAre(times[0], times[0] + 10ms, times[0] + 10ms));
+  EXPECT_THAT(times, ElementsAre(times[0], times[0] + 20ms, times[0] + 40ms));
 }
 
 TEST_F(LadderTest, LostDatagramsDoNotDelayEndOfSegment) {

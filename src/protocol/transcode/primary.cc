@@ -18,8 +18,6 @@ namespace {
 constexpr std::size_t kMaxChunkBytes = 2 << 20;
 // Of a chunk whose frames arrive singly, because its encoder or its viewers have no slack.
 constexpr Duration kMaxShortChunkDuration = 200ms;
-// Of a segment's last chunk for those of slower renditions, which viewers await too.
-constexpr Duration kMaxLastChunkDelay = 25ms;
 constexpr Duration kSegmentDuration = std::chrono::seconds(ingest::kSegmentSeconds);
 constexpr std::uint64_t kMicrosecondsPerSecond = 1'000'000;
 // A longer backlog would keep a resumed rendition from viewers for longer than a new name costs.
@@ -452,12 +450,6 @@ void Primary::complete_job(codec::EncoderOutput output) {
   }
   if (job.cues) *chunk_.mutable_cues() = *std::move(job.cues);
   if (output.segment_media) *chunk_.mutable_segment_media() = *output.segment_media;
-  if (chunk_.ends_segment() && !chunk_.has_part_end() && job.has_frame) {
-    return append_chunk(
-        context_.get_time() +
-        std::min(kMaxLastChunkDelay,
-                 from_seconds(get_schedule().get_encoder_load() / input_.get_fps())));
-  }
   if (chunk_.ends_segment() || chunk_.has_part_end() ||
       chunk_.payload().size() + chunk_.trailing_payload().size() >= kMaxChunkBytes) {
     return append_chunk();
@@ -490,9 +482,7 @@ void Primary::append_chunk(MonotonicTime deadline) {
   *record.mutable_chunk() = std::exchange(chunk_, {});
   chunk_timer_.cancel();
   // A chunk that may wait for others ends a batch, and the next frames follow on schedule.
-  if (deadline == kDistantPast || record.chunk().ends_segment()) {
-    return writer_.append(std::move(record), deadline);
-  }
+  if (deadline == kDistantPast) return writer_.append(std::move(record));
   const log::BatchSchedule schedule = get_schedule();
   const Duration offset = std::chrono::microseconds(encoded_.segment_duration_us());
   writer_.append_lazily(std::move(record), deadline,

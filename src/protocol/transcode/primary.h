@@ -34,7 +34,7 @@ class Primary {
   void handle_heartbeat_reply(const NodeId& source, MonotonicTime send_time,
                               const pb::Heartbeat::Lease& lease);
   void handle_sync_notice(const NodeId& source, const pb::Message& message);
-  // A chunk that ends no part then waits for send_chunks, so that it can leave
+  // A chunk that ends no part or segment then waits for send_chunks, so that it can leave
   // with those of the channel's other renditions. It waits no longer than the schedule gives them.
   void handle_encoder_result(EncoderFinished result);
   // Sends the chunks that wait.
