@@ -69,8 +69,8 @@ TEST(ParityTest, RestoresAnyMissingShardsOfABlock) {
 TEST(ParityTest, GrowsWithLossUpToAQuarter) {
   EXPECT_EQ(count_parity_shards(20, 0), 0);
   EXPECT_EQ(count_parity_shards(1, 0.01), 1);
-  EXPECT_EQ(count_parity_shards(20, 0.01), 2);
-  EXPECT_EQ(count_parity_shards(20, 0.03), 4);
+  EXPECT_EQ(count_parity_shards(20, 0.01), 3);
+  EXPECT_EQ(count_parity_shards(20, 0.03), 5);
   EXPECT_EQ(count_parity_shards(20, 0.9), 6);
 }
 

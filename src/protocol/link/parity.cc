@@ -10,7 +10,8 @@
 namespace vmesh::link {
 namespace {
 
-constexpr double kMaxFailureRatio = 0.002;
+// About ten blocks in series precede a segment's delivery, and one may delay all its renditions.
+constexpr double kMaxFailureRatio = 0.0002;
 constexpr std::size_t kTableSize = 32;  // ISA-L's expansion of one coefficient.
 
 using Coefficients = std::array<unsigned char, kMaxDataShardCount>;
