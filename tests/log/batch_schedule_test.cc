@@ -35,6 +35,18 @@ TEST(BatchScheduleTest, SlowerEncoderGetsShorterBatches) {
               ElementsAre(12, 12, 12, 6, 6, 4, 3, 2, 1, 1, 1));
 }
 
+TEST(BatchScheduleTest, HigherBitrateGetsShorterPiecesUnlessLadderIsIdle) {
+  const auto count_piece_frames = [](std::uint32_t bitrate_bps, bool is_ladder_idle) {
+    pb::ChannelConfig config = create_config(16000);
+    config.mutable_renditions(1)->set_bitrate_bps(bitrate_bps);
+    return 30 * BatchSchedule(config, 30, 500ms, is_ladder_idle).get_max_piece_duration() / 1s;
+  };
+  EXPECT_EQ(count_piece_frames(1'000'000, false), 6);
+  EXPECT_EQ(count_piece_frames(3'000'000, false), 3);
+  EXPECT_EQ(count_piece_frames(30'000'000, false), 3);
+  EXPECT_EQ(count_piece_frames(30'000'000, true), 15);
+}
+
 TEST(BatchScheduleTest, IdleLadderGetsLongestBatches) {
   EXPECT_THAT(
       list_batch_sizes({create_config(16000, 1280), 30, 500ms, /*is_ladder_idle=*/true}, 30, 60),

@@ -20,6 +20,8 @@ constexpr std::uint64_t kMaxDecodedFrameCount = 12;
 // A session may end at any frame, and its last segment then waits for the encoding of a piece.
 constexpr Duration kMaxPieceEncodingTime = 125ms;
 constexpr Duration kMinPieceDuration = 200ms;
+// A further round adds few packets to a piece of this size, so such pieces are up to half as long.
+constexpr double kLargePieceBitCount = 8 * (32 << 10);
 // Without an encoder, the last batch delays its segment only by its transfer.
 constexpr Duration kIdleLastBatchDuration = 140ms;
 // A batch that exceeds three times the rest of its segment by more outlasts the heartbeat interval.
@@ -40,16 +42,21 @@ BatchSchedule::BatchSchedule(const pb::ChannelConfig& config, std::uint32_t fps,
     : fps_(std::max(fps, 1U)),
       is_ladder_idle_(is_ladder_idle),
       max_frame_count_(std::max<std::uint64_t>(fps_ * max_duration / 1s, 1)) {
+  std::uint64_t bitrate_bps = 1;  // The input usually has more than any rendition.
   for (const pb::RenditionConfig& rendition : config.renditions()) {
     if (is_ladder_idle) break;
+    bitrate_bps = std::max<std::uint64_t>(bitrate_bps, rendition.bitrate_bps());
     const double load = to_seconds(std::chrono::microseconds(rendition.cpu_us_per_frame())) * fps_;
     configured_load_ = std::clamp(load, configured_load_, kMaxEncoderLoad);
     if (has_decoder(rendition))
       max_frame_count_ = std::min(max_frame_count_, kMaxDecodedFrameCount);
   }
-  max_piece_duration_ = std::min(
-      max_duration, std::max(kMinPieceDuration,
-                             from_seconds(to_seconds(kMaxPieceEncodingTime) / get_encoder_load())));
+  const Duration piece_duration = std::max(
+      kMinPieceDuration, from_seconds(to_seconds(kMaxPieceEncodingTime) / get_encoder_load()));
+  const Duration large_piece_duration =
+      from_seconds(kLargePieceBitCount / static_cast<double>(bitrate_bps));
+  max_piece_duration_ =
+      std::min(max_duration, std::clamp(large_piece_duration, piece_duration / 2, piece_duration));
 }
 
 double BatchSchedule::get_encoder_load() const {
