@@ -83,6 +83,31 @@ TEST_F(SteadyTrafficTest, BatchThatWaitedForLateFramesIsAcknowledgedAtOnce) {
   EXPECT_EQ(describe_last_reply(), "ACK 22");
 }
 
+TEST_F(SteadyTrafficTest, HeartbeatThatOvertakesLargeRecordDoesNotCountItsSlack) {
+  start_stream();
+  std::vector<std::uint32_t> intervals_ms;
+  drop_filter = [&](const NodeId& source, const SendMessage& send) {
+    const pb::LogMessage& body = send.message.log();
+    if (source == "d" && body.has_heartbeat())
+      intervals_ms.push_back(body.heartbeat().interval_ms());
+    return false;
+  };
+  int frame_index = 0;
+  // Returns the interval of the heartbeats that leave with the segment's last frame.
+  const auto send_segment = [&](std::size_t last_frame_size) {
+    for (int count = 1; count <= 2 * kFps; ++count) {
+      advance_time(Duration(1s) / kFps);
+      intervals_ms.clear();
+      send_ingest(ingest::kFrame, ingest::encode_frame_index(frame_index++) +
+                                      std::string(count == 2 * kFps ? last_frame_size : 1, '.'));
+    }
+    return intervals_ms;
+  };
+  EXPECT_THAT(send_segment(100), testing::Contains(testing::Gt(500)));
+  EXPECT_THAT(send_segment(100'000), Each(50));
+  drop_filter = {};
+}
+
 TEST_F(SteadyTrafficTest, ReplicaAnswersEverySecondHeartbeatWhileItsRepliesArrive) {
   config.set_low_latency(true);  // It has no slack, so its heartbeats have the shortest interval.
   start_stream();

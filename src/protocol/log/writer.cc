@@ -37,6 +37,9 @@ constexpr double kMaxUnrepairedLossRatio = 0.03;
 constexpr Duration kMinAheadChunkSlack = 60ms;
 // One packet, which needs no parity if any two replicas suffice.
 constexpr std::size_t kMaxSmallBatchBytes = 1000;
+// A heartbeat overtakes a larger record, which a failure may then keep from the replicas. Such a
+// record adds to the takeover slack only once there has been time to send and repair it.
+constexpr std::size_t kMaxUnpacedRecordBytes = 8 << 10;
 constexpr Duration kMaxFrameReplyDelay = 450ms;  // Keeps a publisher's ACK within 1 s.
 constexpr Duration kFrameDelayMargin = 100ms;
 constexpr int kMaxEpochChangeCount = 8;
@@ -510,8 +513,16 @@ Duration Writer::get_heartbeat_interval() const {
 }
 
 Duration Writer::get_slack() const {
-  const pb::LogState& sent = uncommitted_.empty() ? committed_state_ : uncommitted_.back().state();
-  return std::max(slack_.get_slack(sent, committed_state_, context_.get_time()), {});
+  const MonotonicTime now = context_.get_time();
+  const auto may_be_in_transit = [&](std::size_t index) {
+    return get_record_size(uncommitted_[index]) > kMaxUnpacedRecordBytes &&
+           now - append_times_[index] <
+               get_quorum_delay(context_, get_membership(), get_retry_interval);
+  };
+  std::size_t count = uncommitted_.size();
+  while (count > 0 && may_be_in_transit(count - 1)) --count;
+  const pb::LogState& sent = count == 0 ? committed_state_ : uncommitted_[count - 1].state();
+  return std::max(slack_.get_slack(sent, committed_state_, now), {});
 }
 
 bool Writer::is_healthy(const NodeId& node_id) const {
