@@ -14,7 +14,8 @@
 namespace vmesh::sim {
 namespace {
 
-using Rates = std::map<std::string, double>;  // Per second.
+using Rates = std::map<std::string, double>;                       // Per second.
+using StageDelays = std::map<std::string, std::vector<Duration>>;  // By event name.
 
 struct Parameters {
   std::uint32_t fps = 30;
@@ -23,6 +24,7 @@ struct Parameters {
   bool is_on_demand = false;
   bool has_reference_network = false;
   bool reorders_packets = true;
+  std::uint64_t source_bitrate_bps = 0;  // 0 for frames of a few bytes.
   std::size_t cabinet_count = 12;
   std::size_t nodes_per_cabinet = 2;
   // They are off air. Without them, the primaries always share a node with a replica.
@@ -32,13 +34,15 @@ struct Parameters {
 Scenario create_scenario(const Parameters& parameters) {
   const auto cost_us = static_cast<std::uint32_t>(parameters.load * 1e6 / parameters.fps);
   const bool is_remote = parameters.has_reference_network;
+  const std::uint64_t bitrate_bps = std::max<std::uint64_t>(parameters.source_bitrate_bps, 8000);
   return {.topology = {parameters.cabinet_count, parameters.nodes_per_cabinet, 1},
           .renditions = {{"source"},
-                         {"high", 4000, cost_us},
-                         {"medium", 2000, cost_us / 2},
-                         {"low", 1000, cost_us * 5 / 16}},
+                         {"high", bitrate_bps / 2, cost_us},
+                         {"medium", bitrate_bps / 4, cost_us / 2},
+                         {"low", bitrate_bps / 8, cost_us * 5 / 16}},
           .fps = parameters.fps,
           .low_latency = parameters.low_latency,
+          .frame_padding_bytes = parameters.source_bitrate_bps / 8 / parameters.fps,
           .network_delay = is_remote ? 13ms : 40us,
           .reorders_packets = parameters.reorders_packets,
           .disk_latency = 1ms,
@@ -92,6 +96,58 @@ class SteadyChannel {
       for (const Probe& probe : probes_) delays.push_back(probe.get_segment_delay());
     }
     return delays;
+  }
+
+  // Returns the times from the append of each segment's last frame to the events of its renditions.
+  // A quorum's sync counts, and the first relay that caches the segment.
+  StageDelays measure_stage_delays(Duration duration) {
+    StageDelays delays;
+    std::map<Sequence, MonotonicTime> frame_times;
+    std::map<std::tuple<std::string_view, LogNumber, Sequence>, int> event_counts;
+    ProcessContext& context = cluster_.get_context();
+    context.observe_message = [&](const Process&, const Process&, const pb::Message& message,
+                                  std::size_t) {
+      for (const pb::Record& record : message.log().append_request().records()) {
+        const pb::FrameState& state = record.state().frames();
+        if (!record.has_frame() || state.segment_frame_count() != 0) continue;
+        frame_times.try_emplace(state.next_sequence() - 1, environment_.get_time());
+      }
+    };
+    context.observe_event = [&](const Process&, const Event& event) {
+      if (!event.sequence || !event.name.starts_with("segment_")) return;
+      const int count = ++event_counts[{event.name, event.log_id.number, *event.sequence}];
+      if (count != (event.name == "segment_synced" ? 2 : 1)) return;
+      delays[std::string(event.name)].push_back(environment_.get_time() -
+                                                frame_times.at(*event.sequence));
+    };
+    start_probes();
+    environment_.run_for(duration);
+    context.observe_message = {};
+    context.observe_event = {};
+    return delays;
+  }
+
+  // Ends the session `phase` after the start of a segment. Returns the time from the append of its
+  // last record to that of the last rendition's last chunk.
+  Duration measure_end_delay(Duration phase) {
+    broadcaster_.start_session();
+    environment_.run_for(2s + phase);
+    broadcaster_.end_session();
+    std::optional<MonotonicTime> end_time;
+    MonotonicTime chunk_time;
+    ProcessContext& context = cluster_.get_context();
+    context.observe_message = [&](const Process&, const Process&, const pb::Message& message,
+                                  std::size_t) {
+      for (const pb::Record& record : message.log().append_request().records()) {
+        if (record.chunk().ends_segment()) chunk_time = environment_.get_time();
+        if (!end_time && record.state().has_frames() && !record.state().frames().open()) {
+          end_time = environment_.get_time();
+        }
+      }
+    };
+    environment_.run_for(500ms);
+    context.observe_message = {};
+    return chunk_time - end_time.value();
   }
 
   // Isolates the cabinet of the holder of log `number`, `phase` after the start of a segment.
@@ -210,6 +266,16 @@ std::vector<std::pair<Duration, std::size_t>> sweep_phases(Parameters parameters
   return results;
 }
 
+std::string format_percentiles(std::vector<Duration> delays) {
+  std::ranges::sort(delays);
+  const auto get_percentile = [&](std::size_t permille) {
+    return delays[delays.size() * permille / 1000] / 1ms;
+  };
+  return fmt::format("p50={} p90={} p97={} p99={} p99.9={} ms", get_percentile(500),
+                     get_percentile(900), get_percentile(970), get_percentile(990),
+                     get_percentile(999));
+}
+
 constexpr LogNumber kTopLog = kSourceLog + 1;
 
 TEST(ChannelCostTest, OutageOf500MillisecondsMovesNoLeaseAtAnyPhase) {
@@ -309,12 +375,67 @@ TEST(ChannelMeasurement, DISABLED_PrintsPacketsAndSegmentDelaysAtOnePercentLoss)
     std::ranges::copy(SteadyChannel(seed, parameters).measure_segment_delays(200s),
                       std::back_inserter(delays));
   }
-  std::ranges::sort(delays);
-  const auto get_percentile = [&](std::size_t permille) {
-    return delays[delays.size() * permille / 1000] / 1ms;
-  };
-  fmt::print("packets/s={:.0f}, delays in ms: p50={} p90={} p99={} p99.9={}\n", packets_per_second,
-             get_percentile(500), get_percentile(900), get_percentile(990), get_percentile(999));
+  fmt::print("packets/s={:.0f}, delays: {}\n", packets_per_second, format_percentiles(delays));
+}
+
+// The cluster and the channels of scenarios/reference_network.json. `seed` varies the placement.
+Parameters create_reference_parameters(int seed) {
+  return {.has_reference_network = true,
+          .reorders_packets = false,
+          .source_bitrate_bps = 6'000'000,
+          .cabinet_count = 4,
+          .nodes_per_cabinet = 3,
+          .other_channel_count = static_cast<std::size_t>(seed % 4)};
+}
+
+TEST(ReferenceMeasurement, DISABLED_PrintsCost) {
+  constexpr int kSeedCount = 4;
+  for (const std::uint64_t bitrate_bps : {0, 6'000'000}) {
+    Rates sums;
+    for (int seed = 1; seed <= kSeedCount; ++seed) {
+      Parameters parameters = create_reference_parameters(seed);
+      parameters.source_bitrate_bps = bitrate_bps;
+      for (const auto& [name, rate] : SteadyChannel(seed, parameters).measure_cost()) {
+        sums[name] += rate;
+      }
+    }
+    fmt::print("bitrate_bps={}, per second: packets={:.0f} messages={:.0f} syncs={:.0f}\n",
+               bitrate_bps, sums["packets"] / kSeedCount, sums["messages"] / kSeedCount,
+               sums["wakeups.sync"] / kSeedCount);
+  }
+}
+
+TEST(ReferenceMeasurement, DISABLED_PrintsStageDelays) {
+  StageDelays delays;
+  for (int seed = 1; seed <= 15; ++seed) {
+    for (const auto& [name, samples] :
+         SteadyChannel(seed, create_reference_parameters(seed)).measure_stage_delays(41s)) {
+      std::ranges::copy(samples, std::back_inserter(delays[name]));
+    }
+  }
+  for (const auto& [name, samples] : delays) {
+    fmt::print("{}: {}\n", name, format_percentiles(samples));
+  }
+}
+
+TEST(ReferenceMeasurement, DISABLED_PrintsDelayOfSessionEnd) {
+  std::vector<Duration> delays;
+  for (int seed = 1; seed <= 48; ++seed) {
+    delays.push_back(SteadyChannel(seed, create_reference_parameters(seed))
+                         .measure_end_delay(seed * Duration(1s) / 30));
+  }
+  fmt::print("{}\n", format_percentiles(delays));
+}
+
+TEST(ReferenceMeasurement, DISABLED_PrintsFailoverDelay) {
+  std::vector<Duration> delays;
+  for (int seed = 1; seed <= 100; ++seed) {
+    delays.push_back(SteadyChannel(seed, create_reference_parameters(seed))
+                         .run_outage(kTopLog, seed * 20ms, 1h)
+                         .first);
+    if (delays.back() > 900ms) fmt::print("seed={}: {} ms\n", seed, delays.back() / 1ms);
+  }
+  fmt::print("{}\n", format_percentiles(delays));
 }
 
 TEST(ChannelMeasurement, DISABLED_PrintsFailoverDelayByPhase) {
