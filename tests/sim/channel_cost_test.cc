@@ -310,9 +310,10 @@ TEST(ChannelCostTest, SteadyChannelHasFewHeartbeatsStatusesAndTimeouts) {
 
 TEST(ChannelCostTest, ChunksShareTheSyncsOfFrames) {
   Rates rates = SteadyChannel(1, {.cabinet_count = 6}).measure_cost();
-  // Three replicas sync 14 batches of frames, the last chunks and their commit records per segment.
-  EXPECT_LT(rates["wakeups.sync"], 3 * 18 / 2);
-  EXPECT_LT(rates["packets"], 135);
+  // Per segment, three replicas sync 14 batches of frames, and up to four last chunks and four
+  // commit records. A sync for each round of chunks would add ten.
+  EXPECT_LT(rates["wakeups.sync"], 3 * 20 / 2);
+  EXPECT_LT(rates["packets"], 145);
 }
 
 TEST(ChannelCostTest, IdleLadderHasFiveBatchesPerSegment) {
