@@ -75,6 +75,39 @@ TEST_F(SteadyTrafficTest, IncompleteBatchIsCommittedAfterDisconnect) {
   EXPECT_EQ(get_log_status("a", kFrameLog).tail().state().frames().next_frame_index(), 1);
 }
 
+TEST_F(SteadyTrafficTest, BatchThatWaitedForLateFramesIsAcknowledgedAtOnce) {
+  start_stream();
+  send_frames(2 * kFps + 2);
+  for (batch_sizes.clear(); batch_sizes.empty();) advance_time(10ms);
+  ASSERT_THAT(batch_sizes, ElementsAre(2));
+  EXPECT_EQ(describe_last_reply(), "ACK 22");
+}
+
+TEST_F(SteadyTrafficTest, HeartbeatThatOvertakesLargeRecordDoesNotCountItsSlack) {
+  start_stream();
+  std::vector<std::uint32_t> intervals_ms;
+  drop_filter = [&](const NodeId& source, const SendMessage& send) {
+    const pb::LogMessage& body = send.message.log();
+    if (source == "d" && body.has_heartbeat())
+      intervals_ms.push_back(body.heartbeat().interval_ms());
+    return false;
+  };
+  int frame_index = 0;
+  // Returns the interval of the heartbeats that leave with the segment's last frame.
+  const auto send_segment = [&](std::size_t last_frame_size) {
+    for (int count = 1; count <= 2 * kFps; ++count) {
+      advance_time(Duration(1s) / kFps);
+      intervals_ms.clear();
+      send_ingest(ingest::kFrame, ingest::encode_frame_index(frame_index++) +
+                                      std::string(count == 2 * kFps ? last_frame_size : 1, '.'));
+    }
+    return intervals_ms;
+  };
+  EXPECT_THAT(send_segment(100), testing::Contains(testing::Gt(500)));
+  EXPECT_THAT(send_segment(100'000), Each(50));
+  drop_filter = {};
+}
+
 TEST_F(SteadyTrafficTest, ReplicaAnswersEverySecondHeartbeatWhileItsRepliesArrive) {
   config.set_low_latency(true);  // It has no slack, so its heartbeats have the shortest interval.
   start_stream();
