@@ -72,6 +72,26 @@ TEST_F(UpgradeTest, KeepsLevelWhenStoreIsRestoredOrEmptied) {
   }
 }
 
+TEST_F(UpgradeTest, KeepsLevelWhenRestoredStoreHasEarlierRecordOfLostController) {
+  const MemoryStore old_store = cluster.get_store();
+  install_everywhere(2);
+  ASSERT_EQ(send_request(Kind::kFinalizeUpgrade).status, 200);
+  cluster.run_for(3s);
+  cluster.set_paused("c2-controller", true);
+  cluster.set_store(old_store);
+  cluster.run_for(20s);
+  EXPECT_EQ(get_level(), 2);
+}
+
+TEST_F(UpgradeTest, TakesNoLevelFromOneNodeWhileAnotherLacksIt) {
+  install_everywhere(2);
+  install_node("c3-n1", 1);
+  cluster.run_for(5s);
+  cluster.get_node("c1-n1").context->get_directory().raise_protocol_level(2);
+  cluster.run_for(5s);
+  EXPECT_EQ(get_level(), 1);
+}
+
 TEST_F(UpgradeTest, RestoresLevelOfBackupOnlyIfEveryProcessSupportsIt) {
   nlohmann::json backup = send_request(Kind::kGetBackup).body;
   ASSERT_EQ(backup.at("protocol_level"), 1);

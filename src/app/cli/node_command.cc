@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/config_flags.h"
+#include "host/data_directory.h"
 #include "host/node_host.h"
 #include "http/viewer_server.h"
 
@@ -29,6 +30,7 @@ void add_node_command(CLI::App& app) {
       http::TlsContext::check_files(config.https_paths);
     }
     http::check_congestion_control(config.congestion_control);
+    node::check_data_directory(config.process, config.settings.controllers);
     check_process_config(config.process, security::Role::kNode);
   });
 }

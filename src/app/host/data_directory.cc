@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "control/upgrade.h"
 #include "core/error.h"
 #include "proto/control.pb.h"
 #include "security/certificates.h"
@@ -41,10 +42,9 @@ std::vector<std::string> list_authorities(const ProcessConfig& config) {
 }
 
 // Covers a directory of an earlier release, and two clusters with one authority.
-bool is_foreign_snapshot(const std::string& bytes, const pb::NodeInfo& self,
+bool is_foreign_snapshot(const pb::DirectorySnapshot& snapshot, const pb::NodeInfo& self,
                          bool has_same_authority, const std::vector<pb::NodeInfo>& controllers) {
-  pb::DirectorySnapshot snapshot;
-  if (!snapshot.ParseFromString(bytes) || snapshot.entries().controllers().empty()) return false;
+  if (snapshot.entries().controllers().empty()) return false;
   const auto is_self = [&](const std::string& entry) {
     pb::NodeInfo node;
     return node.ParseFromString(entry) && node.id() == self.id() &&
@@ -72,9 +72,12 @@ const ProcessConfig& check_data_directory(const ProcessConfig& config,
                 "it, or delete {} if this cluster has replaced its authority",
                 config.data_directory.string(), path.string());
   }
-  const std::string snapshot =
-      read_payload(config.data_directory / "directory", storage::kDirectoryMagic,
-                   storage::kMaxDirectoryFormatVersion);
+  pb::DirectorySnapshot snapshot;
+  if (!snapshot.ParseFromString(read_payload(config.data_directory / "directory",
+                                             storage::kDirectoryMagic,
+                                             storage::kMaxDirectoryFormatVersion))) {
+    return config;
+  }
   if (!controllers.empty() &&
       is_foreign_snapshot(snapshot, config.self, !saved.empty(), controllers)) {
     throw Error("foreign_data_directory",
@@ -83,6 +86,7 @@ const ProcessConfig& check_data_directory(const ProcessConfig& config,
                 "configured controllers; empty it",
                 config.data_directory.string(), config.self.id());
   }
+  control::check_protocol_level(config.self, snapshot.protocol_level());
   return config;
 }
 

@@ -13,7 +13,8 @@ namespace vmesh::node {
 
 // Returns `config`, and changes no file. Throws Error("foreign_data_directory") if the data
 // directory was last used under other authorities, or if it knows neither this node nor any of
-// `controllers`. Throws Error("unsupported_format") if a later release wrote it.
+// `controllers`. Throws Error("unsupported_format") if a later release wrote it, and as
+// control::check_protocol_level does for the level that it has saved.
 const ProcessConfig& check_data_directory(const ProcessConfig& config,
                                           const std::vector<pb::NodeInfo>& controllers);
 

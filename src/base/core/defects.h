@@ -24,6 +24,7 @@ namespace vmesh {
 //   early_expiry            segments expire after a tenth of the retention period
 //   no_final_segment        the partial GOP at the end of a session is dropped
 //   forgotten_cue_ids       a new writer of the frame log forgets the ids of earlier cues
+//   early_finalization      the protocol level rises although a process does not support it
 //   zombie_primary          a deposed primary keeps encoding, and offers its output to replicas and
 //                           delivery nodes. No guarantee may break under this one
 #ifdef VMESH_TEST_HOOKS

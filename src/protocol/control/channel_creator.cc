@@ -28,21 +28,6 @@ constexpr int kMaxSlotChangeCount = 4;
 // Rounds of spread_primaries per creation.
 constexpr int kMaxSpreadCount = 8;
 
-// `stored` is the record that a new channel would replace, or null.
-std::optional<Error> find_capacity_error(const StoreMirror& mirror,
-                                         const pb::ChannelRecord* stored) {
-  if ((stored == nullptr || stored->config().deleted()) &&
-      mirror.get_channel_count() >= kMaxChannelCount) {
-    return Error("too_many_channels", "the limit is {} channels; delete some", kMaxChannelCount);
-  }
-  if (stored == nullptr && mirror.get_channels().size() >= kMaxChannelNameCount) {
-    return Error("too_many_channels",
-                 "the cluster has used {} different names; reuse a deleted one",
-                 kMaxChannelNameCount);
-  }
-  return std::nullopt;
-}
-
 void set_next_generation(pb::ChannelConfig& config, const pb::ChannelRecord* stored) {
   config.set_generation(stored == nullptr ? 0 : get_unused_generation(stored->config()));
   config.set_names_include_generation(true);
@@ -61,6 +46,20 @@ bool can_keep_replicas(const pb::ChannelConfig& config, const LoadModel& model,
 }
 
 }  // namespace
+
+std::optional<Error> find_capacity_error(const StoreMirror& mirror,
+                                         const pb::ChannelRecord* stored) {
+  if ((stored == nullptr || stored->config().deleted()) &&
+      mirror.get_channel_count() >= kMaxChannelCount) {
+    return Error("too_many_channels", "the limit is {} channels; delete some", kMaxChannelCount);
+  }
+  if (stored == nullptr && mirror.get_channels().size() >= kMaxChannelNameCount) {
+    return Error("too_many_channels",
+                 "the cluster has used {} different names; reuse a deleted one",
+                 kMaxChannelNameCount);
+  }
+  return std::nullopt;
+}
 
 pb::ChannelRecord create_next_generation(const pb::ChannelRecord& stored) {
   pb::ChannelRecord record = stored;
@@ -125,9 +124,7 @@ std::optional<AdminReply> ChannelCreator::advance_creation(AdminOperation& opera
     return create_error_reply(507, *error);
   }
   // A new cluster has nothing to roll back to.
-  if (mirror.get_channels().empty()) {
-    restore_protocol_level(state_, get_highest_protocol_level(state_));
-  }
+  if (mirror.get_channels().empty()) std::ignore = finalize_upgrade(state_);
   // This also replaces an unfinished creation, whose stream key no client has.
   set_next_generation(*target.mutable_config(), stored);
   std::ignore = assign_retention(*target.mutable_config(), state_.get_load_model());

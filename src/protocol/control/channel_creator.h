@@ -9,6 +9,11 @@ namespace vmesh::control {
 
 inline constexpr int kMaxArchiveCount = 8;
 
+// Returns an error if the store has no room for a new channel. `stored` is the record that it would
+// replace, or null.
+[[nodiscard]] std::optional<Error> find_capacity_error(const StoreMirror& mirror,
+                                                       const pb::ChannelRecord* stored);
+
 // Returns the next generation of `stored`, with its pending settings, and not yet placed. The
 // current replicas keep their segments.
 [[nodiscard]] pb::ChannelRecord create_next_generation(const pb::ChannelRecord& stored);

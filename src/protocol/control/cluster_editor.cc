@@ -105,10 +105,9 @@ std::optional<AdminReply> ClusterEditor::advance_upgrade() {
   if (level == state_.get_mirror().get_protocol_level()) {
     return AdminReply{200, nlohmann::json{{"protocol_level", level}}.dump()};
   }
-  if (const std::optional<Error> error = find_upgrade_error(state_, level)) {
+  if (const std::optional<Error> error = finalize_upgrade(state_)) {
     return create_error_reply(409, *error);
   }
-  restore_protocol_level(state_, level);
   return std::nullopt;
 }
 

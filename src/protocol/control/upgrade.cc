@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "control/cluster_state.h"
+#include "core/defects.h"
 
 namespace vmesh::control {
 namespace {
@@ -16,14 +17,22 @@ std::uint32_t get_max_level(const pb::NodeInfo& process) {
   return std::max(process.max_protocol_level(), kFirstProtocolLevel);
 }
 
-std::vector<const pb::NodeInfo*> list_processes(const ClusterState& state) {
-  std::vector<const pb::NodeInfo*> processes;
-  for (const auto& [id, entry] : state.get_mirror().get_controllers()) {
-    if (!state.is_controller_removed(entry.record)) processes.push_back(&entry.record);
-  }
+// The stored record of this controller may be missing, or that of its previous program.
+std::vector<const pb::NodeInfo*> list_nodes_and_self(const ClusterState& state) {
+  std::vector<const pb::NodeInfo*> processes{&state.get_self()};
   for (const auto& [id, entry] : state.get_mirror().get_nodes()) {
     const pb::NodeInfo& info = entry.record.info();
     if (info.lifecycle() != pb::LIFECYCLE_REMOVED) processes.push_back(&info);
+  }
+  return processes;
+}
+
+std::vector<const pb::NodeInfo*> list_processes(const ClusterState& state) {
+  std::vector<const pb::NodeInfo*> processes = list_nodes_and_self(state);
+  for (const auto& [id, entry] : state.get_mirror().get_controllers()) {
+    if (id != state.get_self().id() && !state.is_controller_removed(entry.record)) {
+      processes.push_back(&entry.record);
+    }
   }
   return processes;
 }
@@ -64,10 +73,19 @@ std::optional<Error> find_upgrade_error(const ClusterState& state, std::uint32_t
       process_count, level, fmt::join(ids, ","));
 }
 
+std::optional<Error> finalize_upgrade(ClusterState& state) {
+  const std::uint32_t level = get_highest_protocol_level(state);
+  std::optional<Error> error = find_upgrade_error(state, level);
+  if (!error || has_defect("early_finalization")) state.get_mirror().raise_protocol_level(level);
+  return error;
+}
+
 void restore_protocol_level(ClusterState& state, std::uint32_t level) {
-  // The controller's own record may not be stored yet, and it must not stop itself.
+  const auto supports_level = [&](const pb::NodeInfo* process) {
+    return supports_protocol_level(*process, level);
+  };
   if (level > state.get_mirror().get_protocol_level() &&
-      supports_protocol_level(state.get_self(), level) && !find_upgrade_error(state, level)) {
+      std::ranges::all_of(list_nodes_and_self(state), supports_level)) {
     state.get_mirror().raise_protocol_level(level);
   }
 }

@@ -24,7 +24,10 @@ void check_protocol_level(const pb::NodeInfo& process, std::uint32_t level);
 // Returns an error that names the processes without `level`, including those that are down.
 [[nodiscard]] std::optional<Error> find_upgrade_error(const ClusterState& state,
                                                       std::uint32_t level);
-// Starts to raise the store's level to one that it has lost, if every process supports that.
+// Starts to raise the store's level to the highest one, or returns find_upgrade_error's error.
+[[nodiscard]] std::optional<Error> finalize_upgrade(ClusterState& state);
+// Starts to raise the store's level to one that it has lost, if this controller and every node
+// support that. No upload renews the other controllers' records, so they may precede the upgrade.
 void restore_protocol_level(ClusterState& state, std::uint32_t level);
 
 }  // namespace vmesh::control
