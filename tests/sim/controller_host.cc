@@ -44,6 +44,7 @@ void ControllerHost::send_request(control::ControlRequest request, ResponseCallb
 }
 
 void ControllerHost::handle_start() {
+  settings_.self = get_info();
   core_.emplace(settings_, get_environment().get_random().draw_bits(), get_local_time());
   schedule_tick();
 }

@@ -177,6 +177,7 @@ pb::NodeReport NodeHost::create_report() const {
 }
 
 void NodeHost::handle_start() {
+  settings_.self = get_info();
   core_.emplace(settings_, disk_.recover_state(), get_environment().get_random().draw_bits(),
                 get_local_time());
   core_->set_link_source([this](const NodeId& peer) { return get_link(peer); });

@@ -20,6 +20,17 @@ Process::Process(ProcessContext& context, pb::NodeInfo info)
   context.processes[info_.id()] = this;
 }
 
+template <typename Function>
+void Process::run_task(const Function& task) {
+  try {
+    task();
+  } catch (const Error& error) {
+    if (error.get_code() != "unsupported_protocol_level" || !context_.observe_exit) throw;
+    stop();
+    context_.observe_exit(*this);
+  }
+}
+
 void Process::start() {
   if (--stop_count_ > 0) return;
   // A monotonic clock restarts at boot, so its readings may repeat or jump.
@@ -27,7 +38,7 @@ void Process::start() {
   real_origin_ = get_environment().get_time();
   local_origin_ = MonotonicTime(random.draw_duration(0s, random.draw_bool(0.5) ? 30s : 1000h));
   for (ThreadState& state : threads_) state.links.emplace(random);
-  handle_start();
+  run_task([this] { handle_start(); });
 }
 
 void Process::stop() {
@@ -55,7 +66,9 @@ void Process::resume() {
 void Process::resume(Thread thread) {
   ThreadState& state = get_state(thread);
   if (--state.pause_count > 0) return;
-  for (const Task& task : std::exchange(state.deferred_tasks, {})) task();
+  for (const Task& task : std::exchange(state.deferred_tasks, {})) {
+    if (is_running()) run_task(task);
+  }
   flush_links(thread);
 }
 
@@ -127,7 +140,7 @@ void Process::deliver(Task task, Thread thread) {
   ThreadState& state = get_state(thread);
   if (!is_running()) return;
   if (state.pause_count > 0) return state.deferred_tasks.push_back(std::move(task));
-  task();
+  run_task(task);
   flush_links(thread);
 }
 
@@ -225,7 +238,9 @@ void Process::handle_message(const link::Inbox<NodeId>::Message& message, Thread
   const MonotonicTime now = get_local_time();
   state.links->get_processing_delay().record_wait(
       std::max(now - message.arrival_time, state.links->get_inbox().get_wait(now)), now);
-  handle_peer_message({message.source, link::decode_message(message.bytes)}, thread);
+  run_task([&] {
+    handle_peer_message({message.source, link::decode_message(message.bytes)}, thread);
+  });
 }
 
 void Process::flush_links(Thread thread) {

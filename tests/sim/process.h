@@ -26,6 +26,9 @@ struct ProcessContext {
   std::map<NodeId, Process*> processes;
   std::map<std::string_view, std::uint64_t> event_counts;
   std::function<void(Process&, const Event&)> observe_event;  // May be empty.
+  // Sees each process that has stopped itself with unsupported_protocol_level. If it is empty, that
+  // error ends the run.
+  std::function<void(Process&)> observe_exit;
   // Sees each peer message and its size, at the sender. May be empty.
   std::function<void(const Process& source, const Process& destination, const pb::Message&,
                      std::size_t)>
@@ -71,6 +74,8 @@ class Process {
   void pause(Thread thread) { ++get_state(thread).pause_count; }
   void resume(Thread thread);
   void set_clock_rate(double clock_rate);
+  // Installs another program, which runs from the next start.
+  void set_max_protocol_level(std::uint32_t level) { info_.set_max_protocol_level(level); }
   // One operation is an input or a sent message. The count includes earlier runs.
   [[nodiscard]] std::uint64_t get_operation_count() const { return operation_count_; }
   // Like a control group: the process pauses for a `period` whenever it has used up that period's
@@ -124,6 +129,9 @@ class Process {
   [[nodiscard]] ThreadState& get_state(Thread thread) {
     return threads_.at(static_cast<std::size_t>(thread));
   }
+  // Runs `task`, and stops the process if its core refuses the cluster's protocol level.
+  template <typename Function>
+  void run_task(const Function& task);
   [[nodiscard]] Task create_delivery(Process& peer, pb::Message message, Thread thread);
   void receive_packet(Process& source, const std::string& packet, Thread thread);
   void handle_packet(Process& source, const std::string& packet, MonotonicTime arrival_time,

@@ -63,6 +63,7 @@ struct Scenario {
   bool has_cues = false;
   bool has_signed_channels = false;
   bool has_recorders = false;
+  bool mixes_levels = false;          // See UpgradeOperator.
   bool has_slow_host = false;         // Before and during the faults of Profile::kChaos.
   bool signs_channels_later = false;  // They are public at first.
   double node_cores = 4;

@@ -17,6 +17,7 @@
 #include "sim/shared_bottleneck.h"
 #include "sim/signed_playback.h"
 #include "sim/small_disks.h"
+#include "sim/upgrade_operator.h"
 
 namespace vmesh::sim {
 namespace {
@@ -46,6 +47,7 @@ class Simulation {
 
   void run() {
     if (scenario_.profile == Profile::kSharedBottleneck) bottleneck_.observe_leases();
+    upgrade_.install_first_programs();
     start_cluster();
     switch (scenario_.profile) {
       case Profile::kShortOutages:
@@ -92,7 +94,9 @@ class Simulation {
         run_on_demand();
         break;
       case Profile::kChannelLifecycle:
+        upgrade_.start_operations();
         lifecycle_.end_broadcasts_with_faults();
+        upgrade_.finish_upgrade();
         wait_for_full_service();
         break;
       case Profile::kChannelRecovery:
@@ -109,6 +113,7 @@ class Simulation {
     signed_playback_.check_refusals();
     workload_.finish_sessions();
     cues_.check_confirmed_cues();
+    upgrade_.check_rollback_is_possible();
     workload_.fetch_retained_segments();
     workload_.fetch_interrupted_parts();
     workload_.check_merged_playlists();
@@ -341,12 +346,14 @@ class Simulation {
     const MonotonicTime end_time = environment_.get_time() + random_.draw_duration(8s, 30s);
     const Duration max_gap = random_.draw_element({700ms, 2000ms, 5000ms});
     faults_.react_to_events(random_.draw_element({0.0, 0.1, 0.3}));
+    upgrade_.start_operations();
     while (environment_.get_time() < end_time) {
       environment_.run_for(random_.draw_duration(0s, max_gap));
       faults_.inject_any_fault();
     }
     environment_.run_for(random_.draw_duration(0s, max_gap));
     faults_.heal_all();
+    upgrade_.finish_upgrade();
     wait_for_full_service();
     const auto initial_move_counts = count_moves();
     environment_.run_for(random_.draw_duration(0s, 6s));
@@ -480,6 +487,7 @@ class Simulation {
   CueAudit cues_{cluster_, history_, ~Random(random_).draw_bits()};
   Recorders recorders_{cluster_, history_, workload_, Random(random_).draw_bits() + 1};
   ClipViewer clip_viewer_{cluster_, history_, workload_, Random(random_).draw_bits() + 2};
+  UpgradeOperator upgrade_{cluster_, faults_, Random(random_).draw_bits() + 34};
   PriorityAudit priority_audit_{cluster_};
   EventAudit events_{cluster_, history_, ~Random(random_).draw_bits()};
 };
@@ -511,6 +519,10 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   // Likewise. Half of these seeds have cues.
   scenario.has_recorders = seed % 5 / 2 == 1 && scenario.profile != Profile::kSmallDisks &&
                            !options.runs_cpu_quota && !options.runs_shared_bottleneck;
+  scenario.mixes_levels =
+      seed % 11 < 3 &&
+      (scenario.profile == Profile::kChaos || scenario.profile == Profile::kChannelLifecycle ||
+       scenario.profile == Profile::kSingleFault || scenario.profile == Profile::kPermanentLoss);
   scenario.has_slow_host = seed % 7 == 3;
   scenario.signs_channels_later = seed % 2 == 0;
   scenario.loses_survivor = options.loses_survivor;

@@ -172,7 +172,7 @@ INSTANTIATE_TEST_SUITE_P(
                     Defect{"stale_playlist", {"P27"}, {.low_latency = true}},
                     Defect{"failover_event", {"P32"}}, Defect{"webhook_skips_pending", {"P32"}},
                     Defect{"stale_policy", {"P31"}}, Defect{"early_expiry", {"P3"}},
-                    Defect{"forgotten_cue_ids", {"P32"}},
+                    Defect{"forgotten_cue_ids", {"P32"}}, Defect{"early_finalization", {"P34"}},
                     Defect{"no_final_segment", {"P7 delay"}}));
 
 TEST_F(DefectTest, ZombiePrimaryBreaksNoSafetyPromise) {
