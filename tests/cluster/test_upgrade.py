@@ -2,12 +2,14 @@
 
 import hashlib
 import json
+import re
 import shutil
 import subprocess
 import tarfile
 from pathlib import Path
 
 import pytest
+from support.api import Api
 from support.cluster import BITRATES, Channel
 from support.codec import Segment
 from support.etcd import call_etcd
@@ -24,6 +26,7 @@ with_recovery_fixture = pytest.mark.parametrize(
     "fixture", [RELEASE_0_3_0, RELEASE_0_4_0], ids=lambda path: path.name
 )
 OPEN_SEQUENCE = 10**9 + 3  # The segment of channel "final" that was in progress.
+REPAIRED_FIELD = re.compile(r"^/\w+/version$|/(membership|candidates)(/|$)")
 
 
 def compute_digest(data):
@@ -119,8 +122,14 @@ def check_cluster_continues(cluster, fixture, expected_retentions, clip_path):
         segments = fetch_playlist(node, f"video/{rendition}", 2)
         assert [segment.discontinuity_sequence for segment in segments] == [0, 0, 1]
         check_content(clip, segments[2:])
+    if (fixture / "backup.json").exists():  # Release 0.2.0 has no backups.
+        check_control_state(cluster, fixture)
     cluster.create_channel("deleted")
     assert cluster.show_channel("deleted")["renditions"]["source"]["next_sequence"] == 10**9
+    api = Api(cluster)
+    assert api.call("GET", "/v1/cluster")["protocol_level"] == 1
+    wait_until(lambda: set(api.get_process_levels().values()) == {2}, "the new registrations")
+    assert cluster.run_json_command("cluster", "finalize-upgrade") == {"protocol_level": 2}
 
 
 def test_cluster_continues_on_the_data_of_release_0_2_0(unstarted_cluster, tmp_path):
@@ -128,23 +137,33 @@ def test_cluster_continues_on_the_data_of_release_0_2_0(unstarted_cluster, tmp_p
     check_cluster_continues(unstarted_cluster, RELEASE_0_2_0, retentions, tmp_path / "clip.mp4")
 
 
+def list_lost_fields(expected, actual, path=""):
+    """Return the paths of the values of `expected` that `actual` lacks, or has changed."""
+    if isinstance(expected, list) and isinstance(actual, list) and len(expected) == len(actual):
+        expected, actual = dict(enumerate(expected)), dict(enumerate(actual))
+    if not (isinstance(expected, dict) and isinstance(actual, dict)):
+        return [] if expected == actual else [path]
+    return [
+        lost_path
+        for key, value in expected.items()
+        for lost_path in list_lost_fields(value, actual.get(key), f"{path}/{key}")
+    ]
+
+
+def read_channel_records(backup_path):
+    configs = json.loads(backup_path.read_text())["state"]["channels"]
+    return {config["name"]: config for config in configs}
+
+
 def check_control_state(cluster, fixture):
-    """Each channel has its key and generation, and each revocation holds."""
+    """Each channel and each tombstone has every field of the release's backup, except those that
+    a repair changes. Each revocation holds."""
     backup_path = cluster.directory / "backup.json"
     cluster.run_command("cluster", "backup", "--out", backup_path)
-
-    def list_identities(path):
-        configs = json.loads(path.read_text())["state"]["channels"]
-        fields = ("name", "id", "stream_key_hash", "generation", "end_count")
-        return [
-            [config.get(field) for field in fields]
-            for config in configs
-            if config["name"] in read_expected(fixture)["stream_keys"]
-        ]
-
-    identities = list_identities(backup_path)
-    assert identities == list_identities(fixture / "backup.json")
-    assert len(identities) == 5 and all(all(identity[:3]) for identity in identities)
+    records = read_channel_records(fixture / "backup.json")
+    assert len(records) == 7
+    lost_paths = list_lost_fields(records, read_channel_records(backup_path))
+    assert [path for path in lost_paths if not REPAIRED_FIELD.search(path)] == []
     expected = {"revoked_ids": read_expected(fixture)["revoked_ids"]}
     for node in cluster.nodes:
         wait_until(
@@ -158,7 +177,6 @@ def test_cluster_continues_on_the_data_of_a_release(unstarted_cluster, tmp_path,
     cluster, stream_keys = unstarted_cluster, read_expected(fixture)["stream_keys"]
     retentions = dict.fromkeys([*stream_keys, "idle"], 600)
     check_cluster_continues(cluster, fixture, retentions, tmp_path / "clip.mp4")
-    check_control_state(cluster, fixture)
     for node in cluster.nodes:
         assert b"#EXT-X-ENDLIST" in fetch_body(node, "ended/source/playlist.m3u8")
     suffix = read_expected(fixture).get("rendition_suffix", "")

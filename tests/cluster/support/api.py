@@ -79,6 +79,12 @@ class Api:
             assert response.headers["ETag"] == result["etag"]
         return result
 
+    def get_process_levels(self):
+        """Return the highest protocol level of each node and controller, by id."""
+        status = self.call("GET", "/v1/cluster")
+        processes = status["nodes"] + status["controllers"]
+        return {process["id"]: process["protocol_level"] for process in processes}
+
     def _validate_content(self, described, value):
         schema = described["content"]["application/json"]["schema"]
         jsonschema.Draft4Validator(schema, resolver=self._resolver).validate(value)
