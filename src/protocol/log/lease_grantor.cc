@@ -138,7 +138,11 @@ void LeaseGrantor::record_claim(const pb::SessionClaim& claim) {
 }
 
 bool LeaseGrantor::renew(Epoch epoch, MonotonicTime renewal_time) {
-  if (epoch != get_promised_epoch() || release_ || stall_time_) return false;
+  if (epoch != get_promised_epoch() || stall_time_) return false;
+  // The holder's own release has its epoch. After mark_off_air, the other replicas may have kept
+  // the holder in place for the next broadcast.
+  if (release_ && release_->epoch() != 0) return false;
+  release_.reset();
   update_holder_time();
   expiry_time_ = std::max(expiry_time_, renewal_time + context_.get_settings().lease_duration);
   return true;
@@ -160,7 +164,10 @@ void LeaseGrantor::assume_renewed() {
 }
 
 void LeaseGrantor::mark_off_air() {
-  if (!is_live() && !is_unassigned()) release_.emplace().set_cause(pb::CAUSE_OFF_AIR);
+  if (is_live() || is_unassigned()) return;
+  const Epoch released_epoch = release_ ? release_->epoch() : 0;
+  release_.emplace().set_cause(pb::CAUSE_OFF_AIR);
+  release_->set_epoch(released_epoch);
 }
 
 void LeaseGrantor::set_stalled(bool stalled) {

@@ -39,7 +39,7 @@ class LeaseGrantor {
   bool renew(Epoch epoch, MonotonicTime renewal_time);
   // After a restart, treats an unreleased lease as just renewed: its holder may be alive.
   void assume_renewed();
-  // Ends a vacant lease for good. Its holder has not failed, and so ranks first for the next one.
+  // Ends a vacant lease, unless it is renewed. Its holder has not failed, and so ranks first.
   void mark_off_air();
   // A holder that makes no progress has no live lease, whether or not it renews.
   void set_stalled(bool stalled);
