@@ -30,7 +30,7 @@ It lacks that entry's dropping of connection floods and its budget for streams.
 | With probes only: packets/s; median host busy | | 893,000; 50% | 674,000; 33% |
 
 The report's own segment delay p99 of 361 ms omits the faults' windows and declared overload, and so nearly the whole peak. The listed reports of P3 and P7 are all timeouts, and some renditions never advanced again before the run ended.
-**Four reports name P20, a safety rule:** at 289 to 293 s, transcoded playlists of two channels ended at segments 35 and 39, where they had stalled for over 200 s. The checker allows an end only after a merge. Their cause was not examined.
+**Four reports name P20, a safety rule:** at 289 to 293 s, transcoded playlists of two channels ended at segments 35 and 39, where they had stalled for over 200 s. The checker allows an end only after a merge. [A merge](bug-playlist-ends-without-known-merge.md) that it did not know of explains them.
 
 With 2.35 million offered, the audience peaks at 1,406,000, falls to 8% of that, and averages 350,000. 15,027 leases move. 30 s after the extra load, 470,000 of 1,175,000 play.
 

@@ -304,6 +304,27 @@ def test_only_power_loss_beside_lost_replica_excuses_long_stall(history, kind, i
     assert history.create_report()["passed"] == is_excused
 
 
+@pytest.mark.parametrize(
+    ("kind", "node", "channel", "merge_s", "violates"),
+    [
+        ("power_loss", "n2", "a", 30, False),
+        ("crash", "n2", "a", 30, True),
+        ("power_loss", "n1", "a", 30, True),
+        ("power_loss", "n2", "b", 30, True),
+        ("power_loss", "n2", "a", 9, True),
+        ("power_loss", "n2", "a", 42, True),
+    ],
+)
+def test_logged_merge_after_power_loss_of_survivor_may_end_playlist(
+    history, kind, node, channel, merge_s, violates
+):
+    history.add_fault(10, 1, kind=kind, node=node)
+    detail = "replicas=[n1,n2,n3], membership_number=3, excluded_replica=n1"
+    history.add_record("frame_tails_merged", merge_s, channel=channel, detail=detail)
+    history.add_record("playlist_end", 41, sequence=19, **STREAM)
+    assert ("P20" in history.create_report()["violation_counts"]) == violates
+
+
 @pytest.mark.parametrize("is_segment_lost", [False, True])
 def test_late_withdrawn_source_without_logs_never_passes(history, is_segment_lost):
     history.remove_records("logs_collected")

@@ -1,5 +1,9 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <memory>
+
+#include "sim/fault_injector.h"
 #include "sim/simulation.h"
 
 namespace vmesh::sim {
@@ -19,6 +23,54 @@ TEST(MergeSeedTest, ResumesWithTheExcludedReplicaAfterTheLossOfASurvivor) {
         run_simulation(seed, {.runs_second_failure = true, .loses_survivor = true});
     EXPECT_EQ(result.violated_promise, "") << "seed=" << seed;
   }
+}
+
+// The replica that has lost power needs the replies of both others, unless two merge.
+TEST(SlowReplicaTest, IsExcludedByAMergeAndEndsTheOldPlaylistsAtItsReturn) {
+  Environment environment{1, TraceLevel::kOff};
+  const Scenario scenario{.topology = {4, 1, 1},
+                          .renditions = {{"source"}, {"low", 1000, 10'000}},
+                          .fps = 2,
+                          .network_delay = 5ms,
+                          .disk_latency = 1ms};
+  Auditor auditor;
+  History history{environment, scenario, auditor};
+  Cluster cluster{environment, scenario, auditor};
+  Workload workload{cluster, history};
+  FaultInjector faults{cluster, auditor, workload};
+  ViewerClient client{cluster, history};
+  auditor.attach(cluster, history);
+  for (const auto& [id, process] : cluster.get_context().processes) process->start();
+  environment.run_for(3s);
+  workload.create_channels();
+  environment.run_for(8s);
+
+  const pb::ChannelConfig& config = cluster.get_channels().begin()->second;
+  const auto get_replica = [&](int index) -> NodeHost& {
+    return cluster.get_node(config.membership().replicas(index));
+  };
+  const auto reload_playlist = [&] {
+    const auto response = std::make_shared<ViewerResponse>();
+    client.send_request(
+        get_replica(0),
+        {.kind = ViewerRequest::Kind::kPlaylist, .channel = config.name(), .rendition = "low"},
+        [response](const ViewerResponse& result) { *response = result; });
+    environment.run_for(4s);
+    return *response;
+  };
+  faults.slow_down_host(get_replica(1), 5s, FaultInjector::kPermanent);
+  faults.cut_power(faults.create_node_target(get_replica(2)), 12s);
+  ASSERT_TRUE(environment.run_until([&] { return !config.merges().empty(); }, 120s));
+  environment.run_for(5s);
+  EXPECT_TRUE(is_shed(reload_playlist()));
+
+  faults.heal_all();
+  ASSERT_TRUE(environment.run_until(
+      [&] { return config.merges(0).outcome() != pb::MERGE_OUTCOME_UNKNOWN; }, 60s));
+  environment.run_for(2s);
+  const ViewerResponse response = reload_playlist();
+  ASSERT_EQ(response.status, 200);
+  EXPECT_THAT(*response.body, testing::EndsWith("#EXT-X-ENDLIST\n"));
 }
 
 }  // namespace

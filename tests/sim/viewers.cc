@@ -40,6 +40,18 @@ void send_random_part_request(ViewerClient& client, const RenditionKey& key) {
   client.send_request(client.get_cluster().select_random_node(), request, {});
 }
 
+// Shedding, lag and trimmed frames may rename a rendition, but must not end its playlist.
+void check_playlist_end(Cluster& cluster, const History& history, const RenditionKey& key) {
+  const auto rendition = history.get_renditions().find(key);
+  if (rendition == history.get_renditions().end() || !rendition->second.end_sequence) return;
+  if (cluster.get_store().get_restore_time()) return;  // The record may be an earlier one.
+  const pb::ChannelConfig& config = cluster.get_channels().at(key.channel);
+  require(config.end_count() > 0 || !config.merges().empty() || config.generation() > 0 ||
+              config.deleted(),
+          "P20", "channel={}, rendition={} has ended without an operator's request or a merge",
+          key.channel, key.rendition);
+}
+
 }  // namespace
 
 ViewerRequest create_part_request(Kind kind, const RenditionKey& key, MediaId part) {
@@ -70,6 +82,7 @@ void ViewerClient::send_request(NodeHost& node, const ViewerRequest& request,
           response.next_sequence, response.status >= 400 ? *response.body : "");
     }
     history_.record_response(request, request_time, listed_sequence, response);
+    check_playlist_end(cluster_, history_, {request.channel, request.rendition});
     if (callback) callback(response);
   });
 }

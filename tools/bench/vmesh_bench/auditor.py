@@ -73,12 +73,12 @@ class Auditor:
 
 
 def record_log_events(local: LocalCluster, recorder: Recorder) -> None:
-    """Copy the audited events from the nodes' logs into the history."""
+    """Copy the audited events from the logs of nodes and controllers into the history."""
 
     def get_time_s(event: Json) -> float:
         return float(event["monotonic_ns"]) / 1e9 - recorder.start_monotonic_s
 
-    for node in local.cluster.nodes:
-        for record in read_log_records(local.get_directory(node["id"]), get_time_s):
+    for process in [*local.cluster.nodes, *local.cluster.list_processes("controller")]:
+        for record in read_log_records(local.get_directory(process["id"]), get_time_s):
             recorder.write_record(record.pop("type"), **record)
     recorder.write_record("logs_collected")

@@ -363,12 +363,28 @@ def check_resumption(timeline: Timeline) -> Violations:
                 yield Violation("P23", start_s, message)
 
 
+def find_merge_times(timeline: Timeline) -> dict[str, float]:
+    """Return, by channel, the earliest time at which a merge may have renamed its renditions.
+
+    The scenario's faults imply some merges. A controller also merges if an overload silences the
+    third replica. Such a merge counts only if one of its survivors had lost power."""
+    merges = [(f.end_s, channel) for f in timeline.faults for channel in f.merged_channels]
+    power_losses = [f for f in timeline.faults if f.record["kind"] == "power_loss"]
+    for merge in timeline.history["frame_tails_merged"]:
+        fields = dict(field.split("=") for field in merge["detail"].split(", "))
+        survivors = set(fields["replicas"].strip("[]").split(",")) - {fields["excluded_replica"]}
+        if any(f.targets & survivors and f.end_s < merge["time_s"] for f in power_losses):
+            merges.append((merge["time_s"], merge["channel"]))
+    return {channel: time_s for time_s, channel in sorted(merges, reverse=True)}
+
+
 def check_playlist_ends(timeline: Timeline) -> Violations:
     """P8 and P20: a playlist ends only after a merge, and then for good."""
     list_times = timeline.history.get_first_times("entry")
+    merge_times = find_merge_times(timeline)
     for end in timeline.history["playlist_end"]:
         key, time_s = get_segment_key(end), end["time_s"]
-        if not any(key[0] in f.merged_channels and f.end_s < time_s for f in timeline.faults):
+        if time_s <= merge_times.get(key[0], math.inf):
             yield Violation("P20", time_s, f"the playlist ended at {format_segment(key)}")
         if (*key[:2], key[2] + 1) in list_times:
             yield Violation("P8", time_s, f"{format_segment(key)} ended a playlist that went on")

@@ -1,4 +1,4 @@
-"""Turns the audited events in the nodes' logs into history records."""
+"""Turns the audited events in the logs of nodes and controllers into history records."""
 
 import contextlib
 import json
@@ -18,6 +18,7 @@ AUDITED_EVENTS = (
     "stream_opened",
     "stream_closed",
     "fan_in_peak",
+    "tails_merged",  # Of a controller.
 )
 COPIED_FIELDS = ("channel", "rendition", "epoch", "sequence", "detail")
 
