@@ -9,7 +9,7 @@ An independent test of [events](../docs/events.md) on local clusters, on three c
 | A receiver that answered 200 with a body of 2 MiB, or an endless one, got the same event forever, and no later one of that channel. A 410 with such a body disabled nothing | The client discarded the status when the body failed | Fixed: the status counts. A body that never ends still delays the channel's next event by up to 15 s |
 | With a waiting backup, a suspension ended the session after 10.2 s, as `ingest_lost`. Without a backup it took 0.4 s | The publisher handed the log to the backup, which was refused too, and no refused publisher gets a lease | Fixed: 0.2 to 0.3 s, as `suspended`. A key rotation takes the same path |
 | If a problem ended while etcd was lost, `channel.recovered` never arrived, not even before the session's end | The rebuilt store lacked the degradation, so it dropped the recovery as no change | Fixed: replicas repeat an open degradation |
-| With all three replicas paused for 15 s, no event reported the stall | Only replicas observe health | Open: `operator/no-event-without-any-replica`. A controller would have to report it |
+| With all three replicas paused for 15 s, no event reported the stall | Only replicas observe health | Fixed [later](bug-no-event-without-any-replica.md): a controller reports it |
 
 ## What held
 

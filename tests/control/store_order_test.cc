@@ -202,6 +202,108 @@ TEST_F(StoreOrderTest, WaitsForMostNodesBeforeItUsesRebuiltStore) {
   EXPECT_EQ(send_request({.kind = Kind::kGetBackup}).status, 200);
 }
 
+// Only the nodes n1 know the channel "late". They are cut off when the store is emptied.
+class IncompleteStoreTest : public StoreOrderTest {
+ protected:
+  IncompleteStoreTest() {
+    create_channel("early");
+    create_stale_nodes();
+    create_channel("late");
+    cluster.run_for(2s);
+    isolate_nodes("-n1");
+    replace_store();
+    cluster.run_for(15s);
+  }
+
+  std::optional<Resolution> resolve_channel(const std::string& name) {
+    const auto resolution = std::make_shared<std::optional<Resolution>>();
+    cluster.get_node("c1-n2").agent->resolve_channel(
+        name, [resolution](Resolution value) { *resolution = value; });
+    cluster.run_for(2s);
+    return *resolution;
+  }
+  int get_channel_status(const std::string& name) {
+    return send_request({.kind = Kind::kGetChannel, .channel = name}).status;
+  }
+};
+
+TEST_F(IncompleteStoreTest, DeniesNoRecordUntilNodesHaveUploaded) {
+  const ControlRequest creation{
+      .kind = Kind::kCreateChannel, .body = R"({"channel": "late"})", .stream_key = "second"};
+  const ControlRequest requests[] = {
+      creation,
+      {.kind = Kind::kGetChannel, .channel = "late"},
+      {.kind = Kind::kUpdateChannel, .channel = "late", .body = R"({"priority": "high"})"},
+      {.kind = Kind::kRotateKey, .channel = "late", .stream_key = "second"},
+      {.kind = Kind::kEndBroadcast, .channel = "late"},
+      {.kind = Kind::kRecoverChannel, .channel = "late"},
+      {.kind = Kind::kDeleteChannel, .channel = "late"},
+      {.kind = Kind::kRevokeViewers, .channel = "late", .body = R"({"viewer_id": "a"})"},
+      {.kind = Kind::kAddCue, .channel = "late", .body = R"({"id": "a", "duration_s": 30})"},
+      {.kind = Kind::kDeletePlaybackKey, .channel = "main"},
+      {.kind = Kind::kListChannels},
+      {.kind = Kind::kListPlaybackKeys},
+      {.kind = Kind::kListWebhooks}};
+  for (const ControlRequest& request : requests) {
+    SCOPED_TRACE(static_cast<int>(request.kind));
+    const TestCluster::Reply reply = send_request(request);
+    ASSERT_EQ(reply.status, 503) << reply.body;
+    EXPECT_THAT(reply.body["message"], HasSubstr("have not uploaded"));
+  }
+  EXPECT_EQ(send_request({.kind = Kind::kListRecordedChannels}).body["is_complete"], false);
+  EXPECT_EQ(resolve_channel("late"), Resolution::kUnavailable);
+  EXPECT_EQ(get_channel_status("early"), 200);
+
+  // The nodes of one cabinet cannot be the only ones with a confirmed change.
+  isolate_nodes("c4-n1");
+  cluster.run_for(20s);
+  EXPECT_EQ(get_channel_status("late"), 200);
+  EXPECT_EQ(get_channel_status("other"), 404);
+  EXPECT_EQ(send_request(creation).status, 409);
+  EXPECT_EQ(send_request({.kind = Kind::kListChannels}).body["channels"].size(), 2);
+  EXPECT_EQ(send_request({.kind = Kind::kListRecordedChannels}).body["is_complete"], true);
+  EXPECT_EQ(resolve_channel("late"), Resolution::kFound);
+  EXPECT_EQ(resolve_channel("other"), Resolution::kUnknown);
+}
+
+TEST_F(IncompleteStoreTest, AcceptanceHoldsAtEveryControllerUntilTheNextLoss) {
+  EXPECT_EQ(send_request({.kind = Kind::kAcceptStore}, "c1-controller").status, 200);
+  EXPECT_EQ(get_channel_status("late"), 404);
+  EXPECT_EQ(resolve_channel("late"), Resolution::kUnknown);
+  cluster.restart_controllers();
+  cluster.run_for(15s);
+  EXPECT_EQ(get_channel_status("late"), 404);
+  replace_store();
+  cluster.run_for(15s);
+  EXPECT_EQ(get_channel_status("early"), 200);
+  EXPECT_EQ(get_channel_status("late"), 503);
+}
+
+TEST_F(IncompleteStoreTest, ForgetsNoUploadOfNodesThatFailLater) {
+  reconnect_nodes();
+  isolate_nodes("-n1");
+  cluster.restart_controllers();
+  cluster.run_for(15s);
+  EXPECT_EQ(get_channel_status("other"), 404);
+}
+
+TEST_F(IncompleteStoreTest, RestoreNeitherGrantsNorRevokesAcceptance) {
+  json backup = execute_request({.kind = Kind::kGetBackup});
+  const auto restore_new_node = [&](const NodeId& node_id) {
+    json node = backup["nodes"][0];
+    node["id"] = node_id;
+    backup["nodes"].push_back(node);
+    EXPECT_THAT(restore_backup(backup)["restored_nodes"], ElementsAre(node_id));
+    cluster.run_for(15s);
+    backup = execute_request({.kind = Kind::kGetBackup});
+  };
+  restore_new_node("c1-n3");
+  EXPECT_EQ(get_channel_status("late"), 503);
+  execute_request({.kind = Kind::kAcceptStore});
+  restore_new_node("c1-n4");
+  EXPECT_EQ(get_channel_status("late"), 404);
+}
+
 TEST_F(StoreOrderTest, OldCopyOfStoreLearnsChangesAfterItHasRepeatedTheirRevisions) {
   create_channel("other");
   create_stale_nodes();
@@ -584,6 +686,8 @@ TEST_F(StoreOrderTest, EmptyNodesDoNotProveThatClusterIsNew) {
                                                    [&](Resolution value) { resolution = value; });
   cluster.run_for(2s);
   EXPECT_EQ(resolution, Resolution::kUnavailable);
+  const std::string cue = R"({"id": "a", "duration_s": 30})";
+  EXPECT_EQ(send_request({.kind = Kind::kAddCue, .channel = "final", .body = cue}).status, 503);
 
   // Three empty cabinets report 2 s before the intact nodes.
   for (const char* node_id : {"c2-n1", "c3-n1"}) {
@@ -746,6 +850,9 @@ TEST_F(SingleNodeCabinetTest, StoresOnBothSidesOfPartitionConfirmNoConflictingCh
   }
   cluster.start_second_store(store_id, {"c2-controller", "c3-controller"});
   cluster.run_for(20s);
+  // The minority's nodes have not uploaded to the second store.
+  EXPECT_EQ(cluster.wait_for_reply(cluster.start_creation("final", "c2-controller")).status, 503);
+  execute_request({.kind = Kind::kAcceptStore});
   create_channel("final");
   EXPECT_EQ(cluster.create_channel("final").status, 503);
 }

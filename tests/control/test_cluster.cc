@@ -153,7 +153,8 @@ bool TestCluster::wait_until(const std::function<bool()>& condition, Duration ti
 
 void TestCluster::run_step() {
   now_ += kControllerTickInterval;
-  for (const auto& [id, controller] : controllers_) inputs_.emplace_back(id, Tick{});
+  for (const auto& [id, controller] : controllers_)
+    inputs_.emplace_back(id, ControllerTick{get_unix_time_ms()});
   for (auto& [id, node] : nodes_) {
     if (paused_ids_.contains(id)) continue;
     node.context->set_time(now_);
@@ -311,11 +312,15 @@ pb::NodeReport TestCluster::create_report(const Node& node) {
   return report;
 }
 
+std::int64_t TestCluster::get_unix_time_ms() const {
+  return 1'800'000'000'000 + (now_.time_since_epoch() + clock_offset_) / 1ms;
+}
+
 RequestId TestCluster::start_request(const NodeId& controller_id, ControlRequest request) {
   const RequestId request_id = replies_.size() + 1;
   replies_[request_id] = {};
   request.request_id = request_id;
-  request.unix_time_ms = 1'800'000'000'000 + (now_.time_since_epoch() + clock_offset_) / 1ms;
+  request.unix_time_ms = get_unix_time_ms();
   if (request.stream_key.empty()) request.stream_key = fmt::format("secret-{}", request_id);
   inputs_.emplace_back(controller_id, std::move(request));
   return request_id;

@@ -80,6 +80,7 @@ class TestCluster {
   void start_second_store(StoreId id, std::set<NodeId> controller_ids);
   void restart_controllers();
   void set_clock_offset(Duration offset) { clock_offset_ = offset; }  // Of the wall clock.
+  [[nodiscard]] std::int64_t get_unix_time_ms() const;
   void fail_store_writes(const NodeId& controller_id) { read_only_ids_.insert(controller_id); }
   // Writes commit, but their results report an error.
   void set_write_results_lost(bool lost) { are_write_results_lost_ = lost; }

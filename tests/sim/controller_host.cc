@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "core/overloaded.h"
+#include "sim/node_host.h"
 
 namespace vmesh::sim {
 namespace {
@@ -57,7 +58,8 @@ void ControllerHost::handle_stop() {
 void ControllerHost::schedule_tick() {
   get_environment().schedule(to_real_duration(control::kControllerTickInterval),
                              bind_to_run([this] {
-                               handle_input(Tick{});
+                               const Duration age = get_environment().get_time().time_since_epoch();
+                               handle_input(control::ControllerTick{kStartUnixTimeMs + age / 1ms});
                                schedule_tick();
                              }));
 }

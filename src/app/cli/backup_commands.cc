@@ -109,7 +109,7 @@ void add_backup_commands(CLI::App& cluster_command) {
   restore.add_option("--from", options->path, "A file of `cluster backup`")->required();
   restore.add_flag("--allow-foreign", options->allows_foreign,
                    "Accept a backup that has nothing in common with the cluster");
-  add_action("accept-store", "Use etcd's state although most cabinets are lost", run_accept_store);
+  add_action("accept-store", "Use etcd's state without that of lost nodes", run_accept_store);
 }
 
 }  // namespace vmesh::cli

@@ -70,7 +70,7 @@ void ControllerServer::run() {
   process_.schedule_tick(MonotonicClock::now());
   process_.run([this] {
     process_.schedule_tick(MonotonicClock::now() + kControllerTickInterval);
-    handle_input(Tick{});
+    handle_input(control::ControllerTick{read_unix_time_ms()});
     update_etcd_crl();
     webhooks_.remove_idle_clients();
     etcd_members_.handle_tick(core_.can_declare_failures(),

@@ -61,6 +61,14 @@ AdminReply create_no_node_reply() {
   return create_error_reply(503, Error("unavailable", "this controller hears no node"));
 }
 
+AdminReply create_incomplete_store_reply() {
+  return create_error_reply(
+      503, Error("unavailable",
+                 "etcd was restored or emptied, and may lack records that nodes in two or more "
+                 "cabinets have not uploaded; start those nodes, or run `vmesh cluster "
+                 "accept-store` if they are lost for good"));
+}
+
 std::string format_stream_key(const pb::ChannelConfig& config, const std::string& stream_key) {
   nlohmann::json body = {{"channel", config.name()}, {"stream_key", stream_key}};
   if (config.codec() == pb::CODEC_H264) {

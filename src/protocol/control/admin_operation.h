@@ -83,6 +83,8 @@ struct AdminOperation {
 [[nodiscard]] AdminReply create_error_reply(int status, const Error& error);
 [[nodiscard]] AdminReply create_unknown_channel_reply(const std::string& name);
 [[nodiscard]] AdminReply create_no_node_reply();
+// Replaces an answer that relies on the absence of a record. See StoreVerifier::is_store_complete.
+[[nodiscard]] AdminReply create_incomplete_store_reply();
 [[nodiscard]] std::string format_stream_key(const pb::ChannelConfig& config,
                                             const std::string& stream_key);
 

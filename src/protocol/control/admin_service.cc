@@ -24,6 +24,18 @@ constexpr Duration kStatusBarrierTimeout = 300ms;
 // A controller that has never read etcd knows no node, so it waits longer before it says so.
 constexpr Duration kFirstReadTimeout = 2s;
 
+// True if a success states that records do not exist: a list's others, or a new channel's name.
+bool asserts_absence(const ControlRequest& request, const StoreMirror& mirror) {
+  return request.kind == Kind::kListChannels || request.kind == Kind::kListPlaybackKeys ||
+         request.kind == Kind::kListWebhooks ||
+         (request.kind == Kind::kCreateChannel &&
+          !is_established(mirror.find_channel(request.channel)));
+}
+
+std::optional<AdminReply> await_complete_store(Duration age) {
+  return age < kBarrierTimeout ? std::nullopt : std::optional(create_incomplete_store_reply());
+}
+
 }  // namespace
 
 void AdminService::handle_request(ControlRequest request) {
@@ -205,6 +217,9 @@ std::optional<AdminReply> AdminService::advance_until_synced(AdminOperation& ope
           503, Error("unavailable", "etcd refuses writes: {}; the request may still take effect",
                      refusal));
     }
+    if (reply && reply->status == 404 && !verifier_.is_store_complete()) {
+      return await_complete_store(context_.get_time() - operation.start_time);
+    }
     if (!reply || reply->status != 200) return reply;
     std::optional<pb::DirectoryEntries> entries = find_changed_entries(operation);
     if (!entries) return reply;
@@ -280,7 +295,7 @@ std::optional<AdminReply> AdminService::advance_operation(AdminOperation& operat
   }
   if (request.kind == Kind::kListRecordedChannels) {  // A recorder can start without etcd.
     if (!is_current && age < kStatusBarrierTimeout) return std::nullopt;
-    const bool is_complete = is_current && mirror.is_verified() && !verifier_.is_bootstrapping();
+    const bool is_complete = is_current && verifier_.is_store_complete();
     return AdminReply{200, format_recorded_channels(mirror, operation.page, is_complete)};
   }
   if (!is_current && !can_place_early(operation)) {
@@ -313,6 +328,9 @@ std::optional<AdminReply> AdminService::advance_operation(AdminOperation& operat
             "must report first, and so must every configured controller and a node of its cabinet; "
             "if the cluster is new, start them or run `vmesh cluster accept-store`",
             kReplicaCount));
+  }
+  if (!verifier_.is_store_complete() && asserts_absence(request, mirror)) {
+    return await_complete_store(age);
   }
   if (request.kind == Kind::kGetBackup)
     return AdminReply{200, format_backup(mirror, operation.page)};

@@ -247,6 +247,7 @@ std::optional<std::string> Restoration::advance_writes(ClusterState& state, Stor
     check_backup(backup_, stored);
     if (!std::exchange(has_checked_origin_, true)) check_origin(backup_, stored);
   }
+  if (!was_store_complete_) was_store_complete_ = verifier.is_store_complete();
   const std::uint32_t level = backup_.protocol_level();
   if (level > state.get_mirror().get_protocol_level()) {
     check_protocol_level(state.get_self(), level);
@@ -256,6 +257,11 @@ std::optional<std::string> Restoration::advance_writes(ClusterState& state, Stor
   }
   if (!restore_nodes(state, verifier) || !restore_playback_keys(state, verifier) ||
       !restore_channels(state, verifier) || !import_pages(backup_.policy(), state.get_mirror())) {
+    return std::nullopt;
+  }
+  // The era that a restore starts follows no loss.
+  if (*was_store_complete_ && !state.get_mirror().is_marked_complete()) {
+    state.get_mirror().mark_complete("restore");
     return std::nullopt;
   }
   return nlohmann::json{{"restored_nodes", restored_nodes_},

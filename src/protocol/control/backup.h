@@ -56,6 +56,7 @@ class Restoration {
   pb::Backup backup_;
   Throttle check_throttle_;
   bool has_checked_origin_ = false;
+  std::optional<bool> was_store_complete_;  // Before the first write.
   std::set<NodeId> restored_nodes_;
   std::set<std::string> restored_channels_;
 };

@@ -26,7 +26,11 @@ void ClusterEditor::resume_lifecycle_change() {
 
 // Without most cabinets no controller declares a failure, so the operator's decision does.
 std::optional<AdminReply> ClusterEditor::advance_acceptance(const AdminOperation& operation) {
-  const StoreMirror& mirror = state_.get_mirror();
+  StoreMirror& mirror = state_.get_mirror();
+  if (!mirror.is_marked_complete()) {
+    mirror.mark_complete("accept-store");
+    return std::nullopt;
+  }
   const FleetMonitor& monitor = state_.get_monitor();
   const Duration node_timeout =
       std::min(context_.get_settings().node_timeout, kOperationTimeout / 2);

@@ -197,22 +197,24 @@ bool ClusterState::has_uploaded(const NodeId& node_id) const {
   return monitor_.get_node_state(node_id).summary.store_era() == mirror_.get_era();
 }
 
-std::uint32_t ClusterState::get_min_new_generation() {
-  constexpr std::uint32_t kGenerationsPerEra = 2000;
-  const StoreEra era = mirror_.get_era();
-  if (era == 0) return 0;
+bool ClusterState::has_enough_uploads() {
   // A node that has uploaded stays so, unless its disk is replaced, and then it knows nothing.
   const std::uint64_t change_count = mirror_.get_node_change_count();
-  if (uploaded_change_count_ == change_count) return 0;
+  if (uploaded_change_count_ == change_count) return true;
   std::set<std::string_view> absent_cabinets;
   for (const auto& [node_id, node] : mirror_.get_nodes()) {
     if (node.record.info().lifecycle() == pb::LIFECYCLE_REMOVED || has_uploaded(node_id)) continue;
     absent_cabinets.insert(node.record.info().cabinet());
+    if (absent_cabinets.size() == kSyncCabinetCount) return false;
   }
-  if (absent_cabinets.size() < kSyncCabinetCount) {
-    uploaded_change_count_ = change_count;
-    return 0;
-  }
+  uploaded_change_count_ = change_count;
+  return true;
+}
+
+std::uint32_t ClusterState::get_min_new_generation() {
+  constexpr std::uint32_t kGenerationsPerEra = 2000;
+  const StoreEra era = mirror_.get_era();
+  if (era == 0 || has_enough_uploads()) return 0;
   // The random part separates two eras with one count, of which neither knew the other.
   return get_era_count(era) * kGenerationsPerEra + era % (kGenerationsPerEra / 2);
 }

@@ -59,6 +59,9 @@ class ClusterState {
   void maintain_playback_records();
   // True if the store has every change that the node knew when the store's era started.
   [[nodiscard]] bool has_uploaded(const NodeId& node_id) const;
+  // True if the nodes that have not are all in one cabinet, so the store has every confirmed
+  // change.
+  [[nodiscard]] bool has_enough_uploads();
   // Returns a generation above all that a lost store can have confirmed without this one knowing.
   [[nodiscard]] std::uint32_t get_min_new_generation();
   [[nodiscard]] bool has_role(const NodeId& node_id) const;

@@ -49,7 +49,7 @@ class ControllerCore::Services {
   void handle(ControllerInput input) {
     state_.get_monitor().detect_pause();
     std::visit(Overloaded{
-                   [&](Tick&) { handle_tick(); },
+                   [&](ControllerTick& tick) { handle_tick(tick); },
                    [&](PeerMessage& peer) {
                      if (peer.message.has_log())
                        cues_.handle_message(peer.source, peer.message.log());
@@ -86,10 +86,11 @@ class ControllerCore::Services {
   [[nodiscard]] const StoreVerifier& get_verifier() const { return verifier_; }
 
  private:
-  void handle_tick() {
+  void handle_tick(const ControllerTick& tick) {
     state_.get_mirror().handle_tick();
     state_.get_monitor().handle_tick();
     nodes_.handle_tick();
+    events_.check_health(tick.unix_time_ms);
     handle_store_change();
     cues_.handle_tick();
     repair_.handle_tick();
@@ -164,7 +165,7 @@ class ControllerCore::Services {
   StoreVerifier verifier_;
   NodeService nodes_;
   AdminService admin_;
-  CueService cues_{context_, state_};
+  CueService cues_{context_, state_, verifier_};
   RepairService repair_;
   events::EventCollector events_{context_, state_};
   events::WebhookDispatcher webhooks_{context_, state_};

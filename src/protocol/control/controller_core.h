@@ -90,7 +90,11 @@ struct HealthCounts {
   int no_quorum_count = 0;
 };
 
-using ControllerInput = std::variant<Tick, PeerMessage, StoreReadResult, StoreWatchResult,
+struct ControllerTick {
+  std::int64_t unix_time_ms = 0;  // Only for the timestamps of events.
+};
+
+using ControllerInput = std::variant<ControllerTick, PeerMessage, StoreReadResult, StoreWatchResult,
                                      StoreWriteResult, ControlRequest, events::WebhookResult>;
 using ControllerEffect = std::variant<SendMessage, UpdatePeer, StoreRead, StoreWatch, StoreWrite,
                                       AdminResponse, Event, events::WebhookRequest>;
@@ -108,7 +112,7 @@ class ControllerCore {
   ControllerCore(const ControllerCore&) = delete;
   ControllerCore& operator=(const ControllerCore&) = delete;
 
-  // `now` never decreases. The host sends a Tick every kControllerTickInterval, and executes the
+  // `now` never decreases. The host sends a tick every kControllerTickInterval, and executes the
   // effects in order. No message is addressed to this controller itself. Throws as
   // check_protocol_level does.
   [[nodiscard]] std::vector<ControllerEffect> handle(ControllerInput input, MonotonicTime now);

@@ -173,7 +173,10 @@ std::optional<AdminReply> CueService::advance_submission(Submission& submission)
   if (operation.barrier == 0) operation.barrier = mirror.request_barrier();
   const bool is_current =
       mirror.has_passed(operation.barrier) && mirror.is_verified() && !mirror.is_fenced();
-  return is_current ? refusal : std::nullopt;
+  if (!is_current) return std::nullopt;
+  if (refusal->status == 404 && !verifier_.is_store_complete())
+    return create_incomplete_store_reply();
+  return refusal;
 }
 
 std::optional<AdminReply> CueService::send_to_writer(Submission& submission,

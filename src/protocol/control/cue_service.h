@@ -5,6 +5,7 @@
 
 #include "control/admin_operation.h"
 #include "control/cluster_state.h"
+#include "control/store_verifier.h"
 
 namespace vmesh::control {
 
@@ -16,7 +17,8 @@ namespace vmesh::control {
 // sends it the request, until a writer answers. Only a refusal waits for etcd.
 class CueService {
  public:
-  CueService(ControllerContext& context, ClusterState& state) : context_(context), state_(state) {}
+  CueService(ControllerContext& context, ClusterState& state, const StoreVerifier& verifier)
+      : context_(context), state_(state), verifier_(verifier) {}
 
   void handle_request(ControlRequest request);
   // Takes a status_reply or a cue_reply.
@@ -44,6 +46,7 @@ class CueService {
 
   ControllerContext& context_;
   ClusterState& state_;
+  const StoreVerifier& verifier_;
   std::list<Submission> submissions_;
 };
 

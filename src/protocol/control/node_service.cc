@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "control/admin_operation.h"
 #include "control/store_import.h"
 #include "control/upgrade.h"
 #include "core/channel.h"
@@ -179,13 +180,14 @@ void NodeService::answer_lookups() {
   if (!mirror.is_verified() || verifier_.is_bootstrapping()) return;
   for (; !lookups_.empty() && mirror.has_passed(lookups_.front().barrier); lookups_.pop_front()) {
     const PendingLookup& lookup = lookups_.front();
+    const pb::ChannelRecord* record = mirror.find_channel(lookup.request.name());
+    // Without a response, the node's lookup ends as unavailable.
+    if (!is_established(record) && !verifier_.is_store_complete()) continue;
     pb::ControlMessage message;
     pb::LookupResponse* response = message.mutable_lookup_response();
     response->set_token(lookup.request.token());
     response->set_name(lookup.request.name());
-    if (const pb::ChannelRecord* record = mirror.find_channel(lookup.request.name())) {
-      *response->mutable_entries() = state_.create_entries(record->config());
-    }
+    if (record != nullptr) *response->mutable_entries() = state_.create_entries(record->config());
     context_.send(lookup.source, std::move(message));
   }
 }

@@ -191,6 +191,11 @@ bool StoreMirror::is_fresh() const {
   return !is_fenced_ && context_.get_time() - fresh_time_ < kFreshnessTimeout;
 }
 
+bool StoreMirror::is_marked_complete() const {
+  // This controller's own write can arrive before the uploads that other controllers have written.
+  return complete_era_ == era_ && get_key_revision(kCompleteEraKey) <= revision_;
+}
+
 void StoreMirror::apply_entry(const StoreEntry& entry) {
   Revision& revision = revisions_by_key_[entry.key];
   if (entry.revision <= revision) return;
@@ -223,6 +228,8 @@ void StoreMirror::apply_entry(const StoreEntry& entry) {
   };
   if (entry.key == kProtocolLevelKey) {
     protocol_level_ = parse_number(entry.value);
+  } else if (entry.key == kCompleteEraKey) {
+    complete_era_ = parse_number(entry.value);
   } else if (entry.key == kLifecycleKey) {
     lifecycle_ = {{}, entry.revision, context_.get_time()};
     if (!lifecycle_.record.ParseFromString(entry.value)) lifecycle_.record.Clear();
@@ -389,6 +396,13 @@ void StoreMirror::raise_protocol_level(std::uint32_t level) {
   enqueue_write(std::string(kProtocolLevelKey), std::to_string(level), [this, level] {
     context_.emit(Event{.name = "protocol_level_raised", .detail = fmt::format("level={}", level)});
   });
+}
+
+void StoreMirror::mark_complete(std::string_view cause) {
+  if (!is_verified_ || complete_era_ == era_) return;
+  Event event{.name = "store_complete", .detail = fmt::format("era={}, cause={}", era_, cause)};
+  enqueue_write(std::string(kCompleteEraKey), std::to_string(era_),
+                [this, event = std::move(event)] { context_.emit(event); });
 }
 
 void StoreMirror::write_fence() { enqueue_write(std::string(kFenceKey), "1"); }

@@ -23,6 +23,7 @@ inline constexpr std::string_view kNodeKeyPrefix = "nodes/";
 inline constexpr std::string_view kChannelKeyPrefix = "channels/";
 inline constexpr std::string_view kControllerKeyPrefix = "controllers/";
 inline constexpr std::string_view kLifecycleKey = "lifecycle";
+inline constexpr std::string_view kCompleteEraKey = "complete_era";
 inline constexpr std::string_view kPlaybackKeysKey = "playback_keys";
 // The value is empty once the page's channel is deleted.
 inline constexpr std::string_view kPageKeyPrefix = "revocations/";
@@ -93,6 +94,8 @@ class StoreMirror {
   // when it ends, since the store may have been restored meanwhile.
   [[nodiscard]] bool is_verified() const { return is_verified_; }
   void set_verified(bool is_verified) { is_verified_ = is_verified; }
+  // True in era 0, and once the mirror holds every write up to this era's mark_complete.
+  [[nodiscard]] bool is_marked_complete() const;
   // A fenced store is never fresh or verified again, so nothing is written to it or taken from it.
   // Reads continue, and the mirror diverges when they reach another store.
   [[nodiscard]] bool is_fenced() const { return is_fenced_; }
@@ -131,6 +134,8 @@ class StoreMirror {
   void write_lifecycle(pb::LifecycleRecord record);
   void write_era(StoreEra era);
   void raise_protocol_level(std::uint32_t level);  // Does nothing until the store is verified.
+  // Records that this era awaits no further upload. Does nothing until the store is verified.
+  void mark_complete(std::string_view cause);
   void write_fence();  // Fences the store at every controller, for good.
   // Counts the writes that are queued or running.
   [[nodiscard]] std::size_t get_pending_write_count() const {
@@ -199,6 +204,7 @@ class StoreMirror {
   std::uint32_t protocol_level_ = 0;
   Revision revision_ = 0;
   StoreEra era_ = 0;
+  StoreEra complete_era_ = 0;
   std::string newest_key_{kEraKey};
   Revision newest_revision_ = 0;
   Revision min_read_revision_ = 0;  // The store had reached it when the last read started.

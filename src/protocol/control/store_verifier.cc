@@ -20,6 +20,7 @@ constexpr Duration kStableEraDuration = 1h;  // An era that lasts this long rest
 // upload.
 constexpr Duration kUploadTimeout = 20s;
 constexpr Duration kBootstrapInterval = 100ms;
+constexpr Duration kUploadScanInterval = 100ms;
 
 }  // namespace
 
@@ -51,6 +52,16 @@ void StoreVerifier::update_verification() {
         .detail = fmt::format("era={}, revision={}", mirror.get_era(), mirror.get_revision())});
   }
   if (is_bootstrapping_) update_bootstrap();
+  if (mirror.is_verified() && !is_bootstrapping_ && !mirror.is_marked_complete() &&
+      upload_scan_throttle_.try_acquire(context_.get_time(), kUploadScanInterval) &&
+      state_.has_enough_uploads()) {
+    mirror.mark_complete("uploads");
+  }
+}
+
+bool StoreVerifier::is_store_complete() const {
+  const StoreMirror& mirror = state_.get_mirror();
+  return mirror.is_verified() && !is_bootstrapping_ && mirror.is_marked_complete();
 }
 
 bool StoreVerifier::is_store_behind(const Check& check) const {

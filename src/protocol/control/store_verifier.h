@@ -39,6 +39,9 @@ class StoreVerifier {
   // True while the store has no channel and may be an emptied one, which only nodes with new disks
   // have verified. Nodes can register, but the absence of a channel proves nothing.
   [[nodiscard]] bool is_bootstrapping() const { return is_bootstrapping_; }
+  // True if the absence of a record proves that no client was told of it: the store is verified,
+  // and has enough uploads of its era, or an operator has given up the others.
+  [[nodiscard]] bool is_store_complete() const;
 
  private:
   // The store must have `version`, and `node_id` unless it is empty, once `barrier` has passed.
@@ -75,6 +78,7 @@ class StoreVerifier {
   bool is_bootstrapping_ = true;
   std::optional<MonotonicTime> bootstrap_deadline_;
   Throttle bootstrap_throttle_;
+  Throttle upload_scan_throttle_;
 };
 
 }  // namespace vmesh::control

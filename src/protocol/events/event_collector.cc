@@ -126,11 +126,14 @@ bool EventCollector::awaits_predecessor(const QueuedReport& queued) const {
          });
 }
 
+void EventCollector::check_health(std::int64_t unix_time_ms) {
+  route_reports(context_.get_id(), health_monitor_.find_changes(unix_time_ms));
+}
+
 void EventCollector::append_events() {
   const control::StoreMirror& mirror = state_.get_mirror();
   const MonotonicTime now = context_.get_time();
   if (orphan_throttle_.try_acquire(now, kOrphanScanInterval)) find_orphaned_sessions();
-  route_reports(context_.get_id(), recovery_monitor_.find_recoveries());
   const EventStore& store = mirror.get_events();
   if ((reports_.empty() && orphans_.empty()) || now < next_write_time_ ||
       !mirror.can_write_event_entry(store.get_open_page_key())) {

@@ -8,7 +8,7 @@
 
 #include "control/cluster_state.h"
 #include "events/event_batch.h"
-#include "events/recovery_monitor.h"
+#include "events/health_monitor.h"
 
 namespace vmesh::events {
 
@@ -21,6 +21,7 @@ class EventCollector {
       : context_(context), state_(state) {}
 
   void handle_report(const NodeId& source, const pb::EventReport& report);
+  void check_health(std::int64_t unix_time_ms);  // Call at each tick.
   // Call after each change of the mirror, and at each tick.
   void append_events();
 
@@ -51,7 +52,7 @@ class EventCollector {
 
   control::ControllerContext& context_;
   control::ClusterState& state_;
-  RecoveryMonitor recovery_monitor_{context_, state_};
+  HealthMonitor health_monitor_{context_, state_};
   std::list<QueuedReport> reports_;  // Oldest first.
   std::map<ReportKey, QueuedReport*> reports_by_key_;
   std::size_t queued_event_count_ = 0;
