@@ -33,7 +33,9 @@ def check_promise(program, root_directory, is_control, erases_controllers=False,
             cluster.start_process(process, "--initial-cluster-token=second")
         elif process["role"] == "controller" or process["id"] in replica_ids or is_control:
             cluster.start_process(process)
-    wait_until(lambda: cluster.run_command("channel", "list", check=False).returncode == 0, "etcd")
+    # `channel list` would also wait for the nodes that stay off.
+    backup = ("cluster", "backup", "--out", root_directory / "backup.json")
+    wait_until(lambda: cluster.run_command(*backup, check=False).returncode == 0, "etcd")
     time.sleep(3)  # A node gets changes with its next report.
     is_accepted = poll_until(lambda: publish_frames(node, "final", key, 60) == "accepted", 10)
     # The controllers' disks must preserve even a deletion whose command has failed.
