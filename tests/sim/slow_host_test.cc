@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <memory>
+#include <span>
 
 #include "control/cluster_state.h"
 #include "core/channel.h"
@@ -61,6 +63,30 @@ class SlowHostTest : public testing::Test {
       }
     }
     return delays;
+  }
+
+  // Polls each channel at each node that is not slow, once per segment. Returns the sorted waits.
+  std::vector<Duration> measure_poll_waits(int round_count) {
+    const auto waits = std::make_shared<std::vector<Duration>>();
+    for (int round = 0; round < round_count; ++round) {
+      for (NodeHost* node : cluster.get_nodes()) {
+        if (slow_ids.contains(node->get_id())) continue;
+        for (const auto& [name, config] : cluster.get_channels()) {
+          const auto record_wait = [this, waits, index = waits->size(),
+                                    start_time = environment.get_time()](const auto& response) {
+            if (response.status == 200) waits->at(index) = environment.get_time() - start_time;
+          };
+          waits->push_back(kSegmentDuration);
+          node->send_viewer_request(
+              {.kind = ViewerRequest::Kind::kPlaylist, .channel = name, .rendition = "source"},
+              record_wait);
+        }
+      }
+      environment.run_for(kSegmentDuration);
+    }
+    std::vector<Duration> sorted_waits = *waits;
+    std::ranges::sort(sorted_waits);
+    return sorted_waits;
   }
 
   // By channel name.
@@ -163,6 +189,22 @@ TEST_F(SlowHostTest, EvacuatesNodesThatWaitForACpu) {
     }
   });
   check_evacuation(3s);  // These nodes keep some primaries.
+}
+
+// Successive slots are both relays of a channel, and usually share a host.
+TEST_F(SlowHostTest, PollsBypassSlowRelaysAndReplicasBeforeTheirEvacuation) {
+  measure_poll_waits(2);
+  for (NodeHost* node : std::span(cluster.get_cabinets().front().nodes).first(2)) {
+    slow_ids.insert(node->get_id());
+    faults.slow_down_host(*node, 250ms, FaultInjector::kPermanent);
+  }
+  measure_poll_waits(2);
+  const std::vector<Duration> waits = measure_poll_waits(5);
+  const auto late_count = std::ranges::count_if(waits, [](Duration wait) { return wait > 250ms; });
+  fmt::print("{} of {} polls waited over 250 ms; median {} ms, longest {} ms\n", late_count,
+             waits.size(), waits[waits.size() / 2] / 1ms, waits.back() / 1ms);
+  EXPECT_EQ(late_count, 0);
+  EXPECT_EQ(get_event_count("replica_replacement_started"), 0);
 }
 
 TEST_F(SlowHostTest, MovesNoReplicaIfAllNodesHaveAQueue) {

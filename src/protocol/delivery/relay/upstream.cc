@@ -42,6 +42,8 @@ constexpr Duration kRedundantLagTolerance = 200ms;
 constexpr Duration kFirstNoticeTolerance = 750ms;
 // The pushes return to a preferred source after it has been healthy for this long.
 constexpr Duration kDemotionDuration = 6s;
+// A source is slow if its host's queue exceeds twice this node's own by this much.
+constexpr Duration kSlowQueueMargin = 100ms;
 // Longer than the relay keeps the subscription of a dead feeder.
 constexpr Duration kFeederRetryInterval = 10s;
 
@@ -62,6 +64,13 @@ Duration get_probe_spacing(const LinkEstimate& link) {
 
 Duration get_silence_timeout(const LinkEstimate& link) {
   return std::max(get_reply_timeout(link), compute_allowance(link.get_load_delay()));
+}
+
+// A source in this node's cabinet may report the queue of an uplink that this link does not pass,
+// and a long round trip alone may be a long path.
+bool has_slow_host(const LinkEstimate& link) {
+  return std::min(link.peer_congestion_delay, link.round_trip) >
+         2 * link.congestion_delay + kSlowQueueMargin;
 }
 
 // Smaller changes travel with the next barrier or renewal.
@@ -172,7 +181,7 @@ bool Upstream::select_sources() {
   update_connected();
 
   if (has_feeder() && (!links_.front().connected || links_.front().retry_time ||
-                       has_failed(links_.front(), kFeederTimeout))) {
+                       has_failed(links_.front(), kFeederTimeout) || is_slow(links_.front()))) {
     feeder_failure_time_ = context_.get_time();
     context_.report({.severity = Severity::kDebug,
                      .name = "feeder_failed",
@@ -301,9 +310,10 @@ void Upstream::update_backoff() {
 void Upstream::update_health(Link& link) {
   if (!link.is_enabled) return;
   const MonotonicTime now = context_.get_time();
+  const LinkEstimate estimate = context_.get_link(link.source.node_id);
+  if (has_slow_host(estimate)) link.slow_time = now;
   link.is_silent = link.unanswered_since &&
-                   timer_.is_due(*link.unanswered_since +
-                                 get_silence_timeout(context_.get_link(link.source.node_id)));
+                   timer_.is_due(*link.unanswered_since + get_silence_timeout(estimate));
   // Leaving a source for a slow handshake would start more handshakes.
   if (link.is_silent && !link.unresponsive_since && context_.is_connecting(link.source.node_id)) {
     link.is_silent = timer_.is_due(now + kHandshakePollInterval);
@@ -338,6 +348,10 @@ bool Upstream::is_lagging(const Link& link) {
   return timer_.is_due(deadline + round_trip_time);
 }
 
+bool Upstream::is_slow(const Link& link) const {
+  return !timer_.is_due(link.slow_time + kDemotionDuration, kRenewalSlack);
+}
+
 bool Upstream::has_failed(const Link& link, Duration duration) {
   return link.unresponsive_since && timer_.is_due(*link.unresponsive_since + duration);
 }
@@ -358,8 +372,11 @@ bool Upstream::enable_links() {
       continue;
     }
     has_enabled_link |= !std::exchange(link.is_enabled, true);
-    needs_substitute &=
-        link.is_silent || link.retry_time || has_failed(link, kQuorumTimeout * backoff_factor_);
+    // A substitute would wait for the same replicas, and in a congested fleet many are slow too.
+    const bool is_slow_relay =
+        has_role(link, Source::Role::kRegular) && !link.source.is_origin && is_slow(link);
+    needs_substitute &= link.is_silent || link.retry_time || is_slow_relay ||
+                        has_failed(link, kQuorumTimeout * backoff_factor_);
   }
   return has_enabled_link;
 }
@@ -389,9 +406,10 @@ void Upstream::update_connected() {
 }
 
 int Upstream::compute_penalty(const Link& link) const {
-  if (link.is_silent || link.retry_time) return 4;
-  if (!link.is_healthy) return 3;
-  if (!link.is_enabled) return 2;
+  if (link.is_silent || link.retry_time) return 5;
+  if (!link.is_healthy) return 4;
+  if (!link.is_enabled) return 3;
+  if (is_slow(link)) return 2;
   if (has_role(link, Source::Role::kFeeder)) return 0;
   return timer_.is_due(link.unhealthy_time + kDemotionDuration, kRenewalSlack) ? 0 : 1;
 }

@@ -17,7 +17,8 @@ namespace vmesh::delivery {
 //
 // Every enabled source sends notices, and one pushes segments. A source is unresponsive if it
 // leaves a request unanswered, is busy, or reports no path to a quorum. It is also unhealthy if it
-// lags behind another source's notice. The pushes then move to the next source.
+// lags behind another source's notice. The pushes then move to the next source. So do the pushes
+// and barriers of a source on a slow host, whose timeouts are too long for it to be unhealthy.
 //
 // The relay that an edge asks to push may name a feeder, which then pushes in its stead. An edge
 // whose feeder fails declines feeders for a while, and the relay pushes again.
@@ -54,6 +55,7 @@ class Upstream {
     MonotonicTime probe_time = kDistantPast;         // Of the last one that needed a reply.
     MonotonicTime announcement_time = kDistantPast;  // Of the last notice that was no reply.
     MonotonicTime unhealthy_time = kDistantPast;     // Last time at which the link was unhealthy.
+    MonotonicTime slow_time = kDistantPast;          // Last time at which its host was slow.
     std::optional<MonotonicTime> unanswered_since;
     std::optional<MonotonicTime> unresponsive_since;
     std::optional<MonotonicTime> retry_time;  // Set from a Busy until the next reply.
@@ -121,6 +123,8 @@ class Upstream {
   void update_backoff();
   void update_health(Link& link);
   [[nodiscard]] bool is_lagging(const Link& link);
+  // True if the source's host has recently had far longer queues than this node.
+  [[nodiscard]] bool is_slow(const Link& link) const;
   // True if `link` has been unresponsive for `duration`.
   [[nodiscard]] bool has_failed(const Link& link, Duration duration);
   bool enable_links();
