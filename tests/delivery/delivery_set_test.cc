@@ -242,6 +242,78 @@ TEST_F(DeliverySetTest, RejoinsDuringAStallReachNoFurtherNodeAndSendFewMessages)
   }
 }
 
+// No viewer gets a segment, so every member counts none.
+TEST_F(DeliverySetTest, RejoinsOfAStalledPopularChannelStayAtTheirEntryNodes) {
+  start_network(1);
+  run_segment(2400);
+  int request_count = 0;
+  network_->filter = [&](const NodeId& source, const SendMessage& send) {
+    request_count +=
+        static_cast<int>(send.message.delivery().has_admit_request() && source != send.destination);
+    return true;
+  };
+  network_->query = format_admission_token(network_->config);
+  for (int index = 0; index < 12; ++index) {
+    viewer_counts_.clear();
+    backup_ids_.clear();
+    request_count = 0;
+    run_segment(480);
+  }
+  EXPECT_EQ(viewer_counts_.size(), node_ids_.size());
+  EXPECT_GT(backup_ids_.size(), 100U);
+  EXPECT_EQ(request_count, 0);
+}
+
+// The rejoins are too few for an entry node to serve them itself.
+TEST_F(DeliverySetTest, DoesNotShrinkWhileViewersJoinAgain) {
+  start_network(1);
+  run_segment(2400);
+  network_->query = format_admission_token(network_->config);
+  for (int index = 0; index < 15; ++index) {
+    viewer_counts_.clear();
+    backup_ids_.clear();
+    run_segment(48);
+  }
+  EXPECT_GT(viewer_counts_.size(), 24U);
+  EXPECT_GT(backup_ids_.size(), 24U);
+}
+
+TEST_F(DeliverySetTest, DoesNotShrinkForMembersThatHaveLostTheirViewers) {
+  start_network(1);
+  run_segment(2400);
+  for (int index = 0; index < 20; ++index) {
+    for (const NodeId& node_id : node_ids_) {
+      viewer_counts_[node_id] = node_id.ends_with("-n3") ? 0 : SetMember::kMaxShare * 3 / 5;
+    }
+    // The entry nodes without viewers ask their routers.
+    run_segment(120);
+  }
+  backup_ids_.clear();
+  for (const NodeId& node_id : node_ids_) {
+    if (!node_id.ends_with("-n3")) continue;
+    for (int index = 0; index < 4; ++index) {
+      backup_ids_.insert(parse_hosts(network_->join_channel(node_id)).second);
+    }
+  }
+  EXPECT_GT(backup_ids_.size(), 24U);
+}
+
+TEST_F(DeliverySetTest, SteeringServersWithoutViewersDoNotSendAllViewersToTheReplicas) {
+  start_network(1);
+  run_segment(2400);
+  viewer_counts_.clear();
+  for (int index = 0; index < 6; ++index) run_segment(0);
+  // The raid's first viewers have backups in a small set.
+  std::erase_if(viewers_, [](const Viewer& viewer) { return viewer.backup_id.ends_with("-n0"); });
+  // Each has failed over to its backup, and needs a new one.
+  for (Viewer& viewer : viewers_) viewer.node_id = viewer.backup_id;
+  run_steering_interval();
+  const auto replica_backup_count = std::ranges::count_if(viewers_, [&](const Viewer& viewer) {
+    return network_->get_node(viewer.backup_id).replica.active;
+  });
+  EXPECT_LT(replica_backup_count, std::ssize(viewers_) / 4);
+}
+
 TEST_F(DeliverySetTest, SkipsDeadMembersAndADeadRouter) {
   start_network(1);
   run_segment(40);

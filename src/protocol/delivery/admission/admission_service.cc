@@ -19,7 +19,7 @@ AdmissionService::AdmissionService(Context& context, StreamTable& streams,
       set_router_(context, sets_, peers_, client_),
       join_router_(context, overload, sets_, peers_, client_, member_, set_router_),
       redirector_(context, sets_, peers_, client_, member_, std::move(serve_locally)),
-      planner_(context, sets_, client_, member_, join_router_, std::move(withdraw_plan)) {}
+      planner_(context, sets_, client_, join_router_, std::move(withdraw_plan)) {}
 
 void AdmissionService::handle_request(const NodeId& source, const pb::ChannelConfig& config,
                                       const pb::AdmitRequest& request) {

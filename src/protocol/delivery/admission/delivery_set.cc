@@ -103,7 +103,10 @@ std::vector<NodeId> DeliverySet::list_remote_routers() {
 }
 
 std::size_t DeliverySet::estimate_size(double own_viewer_count) const {
-  if (own_viewer_count < kMinMemberViewerCount) return get_min_size();
+  return own_viewer_count < kMinMemberViewerCount ? get_min_size() : compute_covering_size();
+}
+
+std::size_t DeliverySet::compute_covering_size() const {
   const pb::NodeInfo& self = context_.get_settings().self;
   const pb::ChannelConfig& config = *context_.get_directory().find_channel(channel_id_);
   // A drain or a suppression has just made this node the last of its cabinet, but keeps its slot.

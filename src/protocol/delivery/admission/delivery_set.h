@@ -39,8 +39,9 @@ class DeliverySet {
   // Returns the first relay of every other cabinet, those of the region first.
   [[nodiscard]] std::vector<NodeId> list_remote_routers();
 
-  // For a node that is no router. With more than a few viewers here, it returns the size of the
-  // smallest set that has this node, and otherwise the minimum.
+  // Returns the size of the smallest set that has this node.
+  [[nodiscard]] std::size_t compute_covering_size() const;
+  // For a node that is no router: that size with more than a few viewers here, else the minimum.
   [[nodiscard]] std::size_t estimate_size(double own_viewer_count) const;
   // Returns a member of the set of `size` outside the zone of `node`, or else the next node that
   // would be one. It leaves the region, and then shares the zone, only if it must. Null if no node

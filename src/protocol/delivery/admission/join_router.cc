@@ -31,15 +31,15 @@ constexpr Duration kReferenceLifetime = 2s;
 
 void JoinRouter::handle_join(const ViewerRequest& request, const pb::ChannelConfig& config) {
   if (client_.is_full()) return refuse_join(request, "overloaded", "too many joins are waiting");
+  // A rejoin counts too. While the channel stalls, nothing else shows that its audience is here.
+  if (const auto entry = local_channels_.find(config.id()); entry != local_channels_.end()) {
+    entry->second.add_event(context_.get_time());
+  }
   const bool is_rejoin = has_admission_token(request.query, config);
   if (is_rejoin && !overload_.admit_rejoin()) {
     ViewerResponse response = create_shed_response(kRejoinRetryDelay, context_.generate_token());
     response.request_id = request.request_id;
     return context_.emit(std::move(response));
-  }
-  if (const auto entry = local_channels_.find(config.id());
-      entry != local_channels_.end() && !is_rejoin) {
-    entry->second.add_event(context_.get_time());
   }
   const auto join = std::make_shared<const Join>(
       Join{request, config.id(), context_.get_time(), is_rejoin, is_local_channel(config)});
@@ -99,6 +99,8 @@ std::optional<JoinRouter::Attempt> JoinRouter::select_attempt(
       request.set_max_load(compute_max_load(sets_.get_set(config), SIZE_MAX,
                                             has_reference ? reference_load_ : 0,
                                             peers_.is_cpu_bound()));
+      // Behind a queue, the router would only send the viewer to another node without capacity.
+      if (join.is_rejoin) request.set_bound(pb::AdmitRequest::BOUND_NONE);
       return attempt;
     }
     // A node that has answered is only slow, and any other would wait for the same barrier.
@@ -179,7 +181,7 @@ void JoinRouter::finish_join(const Join& join, const pb::AdmitReply* admission,
   if (node == nullptr) {
     return refuse_join(request, "unavailable", "the node was deleted during the request");
   }
-  if (admission->set_size() == SetRouter::kWholeRegion && !join.is_rejoin) {
+  if (admission->set_size() == SetRouter::kWholeRegion) {
     const auto [entry, is_new] = local_channels_.try_emplace(config->id(), kJoinTimeConstant);
     if (is_new) entry->second.add_event(context_.get_time(), kMinLocalJoinCount);
   }
@@ -188,8 +190,12 @@ void JoinRouter::finish_join(const Join& join, const pb::AdmitReply* admission,
       (backup == nullptr || !is_available(*backup) || !accepts_scheme(*backup, request.secure) ||
        peers_.is_cabinet_silent(backup->cabinet()))) {
     const DeliverySet& set = sets_.get_set(*config);
-    const std::size_t size = std::clamp<std::size_t>(
-        join.is_local ? SIZE_MAX : admission->set_size(), set.get_min_size(), set.get_max_size());
+    // Without a router's answer, the smallest set would make the replicas everyone's backups.
+    const std::size_t known_size = admission->set_size() != 0
+                                       ? admission->set_size()
+                                       : set.estimate_size(member_.count_viewers(*config));
+    const std::size_t size = std::clamp<std::size_t>(join.is_local ? SIZE_MAX : known_size,
+                                                     set.get_min_size(), set.get_max_size());
     backup = router_.select_backup(*config, *node, /*load=*/0, size, request.secure);
   }
   ViewerResponse response = create_join_response(request, *config, *admission, *node, backup,

@@ -25,8 +25,9 @@ void SetRouter::route_join(const NodeId& source, const pb::ChannelConfig& config
   if (client_.is_full()) {
     return send_admit_reply(context_, source, channel_id, peers_.create_reply(request));
   }
-  if (request.role() == pb::AdmitRequest::ROLE_ROUTER && !request.is_rejoin() &&
-      !request.is_relocation()) {
+  if (request.is_rejoin()) {
+    sizes_[channel_id].record_rejoin(context_.get_time());
+  } else if (request.role() == pb::AdmitRequest::ROLE_ROUTER && !request.is_relocation()) {
     const Directory::CabinetMap& cabinets = context_.get_directory().get_cabinets();
     const auto cabinet = cabinets.find(context_.get_settings().self.cabinet());
     sizes_[channel_id].record_join(sets_.get_set(config),

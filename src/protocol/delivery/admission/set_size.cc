@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kSizeLifetime = 300s;
 constexpr Duration kFullLifetime = 3s;
 constexpr double kGrowthFactor = 1.25;
-// Until then, members that have few viewers are new ones.
+// Until then, members that have few viewers are new ones, or have lost them to a failure.
 constexpr Duration kShrinkDelay = 10s;
 constexpr double kShrinkFillRatio = 0.5;
 constexpr double kIdleFillRatio = 0.1;
@@ -37,7 +37,7 @@ void SetSize::record_join(const DeliverySet& set, std::size_t cabinet_node_count
   if (join_count_.get_count(now) >=
       std::max(kMinRaidCount, kRaidCountPerNode * static_cast<double>(cabinet_node_count))) {
     size_ = static_cast<double>(set.get_max_size());
-    growth_time_ = now;
+    demand_time_ = now;
   }
 }
 
@@ -54,15 +54,17 @@ void SetSize::record_full_member(const DeliverySet& set, const NodeId& node_id,
   size_ = std::max(size_, size < cabinet_count
                               ? std::min(cabinet_count, std::max(size + 1, size * kGrowthFactor))
                               : std::max(size + cabinet_count, size * kGrowthFactor));
-  growth_time_ = now;
+  demand_time_ = now;
 }
 
 void SetSize::record_fill_ratio(const DeliverySet& set, double fill_ratio, const Position& position,
                                 MonotonicTime now) {
   use_time_ = now;
-  if (now - growth_time_ < kShrinkDelay) return;
+  const bool is_older_member = 2 * position.index < position.member_count;
+  if (!is_older_member && fill_ratio >= kShrinkFillRatio) demand_time_ = now;
+  if (now - demand_time_ < kShrinkDelay) return;
   const auto size = static_cast<double>(std::min(position.set_size, set.get_max_size()));
-  if (2 * position.index < position.member_count) {
+  if (is_older_member) {
     // The older half has had the time to fill.
     if (fill_ratio < kShrinkFillRatio)
       size_ = std::min(size_, size * (1 - kShrinkFillRatio + fill_ratio));

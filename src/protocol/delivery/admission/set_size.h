@@ -20,6 +20,9 @@ class SetSize {
 
   // Counts a join that is no rejoin. A raid extends the set to the whole region.
   void record_join(const DeliverySet& set, std::size_t cabinet_node_count, MonotonicTime now);
+  // Members count only the viewers that get segments, so a failure looks like a smaller audience.
+  // The set therefore does not shrink while viewers join again.
+  void record_rejoin(MonotonicTime now) { use_time_ = demand_time_ = now; }
 
   // A node's position when it was asked.
   struct Position {
@@ -38,7 +41,7 @@ class SetSize {
  private:
   double size_ = 0;
   DecayingCount join_count_{500ms};
-  MonotonicTime growth_time_ = kDistantPast;
+  MonotonicTime demand_time_ = kDistantPast;  // Of the last sign that the set is not too large.
   MonotonicTime use_time_ = kDistantPast;
   std::map<NodeId, MonotonicTime> full_times_;
 };

@@ -47,9 +47,9 @@ void SteeringPlanner::remove_expired() {
 
 std::shared_ptr<SteeringPlan> SteeringPlanner::create_plan(const pb::ChannelConfig& config) {
   DeliverySet& set = sets_.get_set(config);
-  const std::size_t size = join_router_.is_local_channel(config)
-                               ? set.get_max_size()
-                               : set.estimate_size(member_.count_viewers(config));
+  // A steering server is a backup, and so a member, even if a failure has taken its own viewers.
+  const std::size_t size =
+      join_router_.is_local_channel(config) ? set.get_max_size() : set.compute_covering_size();
   auto plan = std::make_shared<SteeringPlan>();
   std::vector<std::string> cabinets;
   const auto is_eligible = [&](const pb::NodeInfo& node) {

@@ -17,11 +17,10 @@ class SteeringPlanner {
   using Listener = std::function<void(const std::string& channel)>;
 
   SteeringPlanner(Context& context, DeliverySetCache& sets, AdmissionClient& client,
-                  SetMember& member, JoinRouter& join_router, Listener listener)
+                  JoinRouter& join_router, Listener listener)
       : context_(context),
         sets_(sets),
         client_(client),
-        member_(member),
         join_router_(join_router),
         listener_(std::move(listener)) {}
 
@@ -44,7 +43,6 @@ class SteeringPlanner {
   Context& context_;
   DeliverySetCache& sets_;
   AdmissionClient& client_;
-  SetMember& member_;
   JoinRouter& join_router_;
   Listener listener_;
   std::map<ChannelId, Entry> entries_;
