@@ -280,22 +280,56 @@ TEST_F(DeliverySetTest, DoesNotShrinkWhileViewersJoinAgain) {
 
 TEST_F(DeliverySetTest, DoesNotShrinkForMembersThatHaveLostTheirViewers) {
   start_network(1);
+  const DeliverySet set(network_->get_node("c5-n0").context, network_->config);
+  constexpr std::size_t kMemberCount = 10;
+  MonotonicTime now = network_->get_time();
+  SetSize size;
+  for (int index = 0; index < 100; ++index) size.record_join(set, kMemberCount, now);
+  // One member answers in each second, and the fourth has no viewers.
+  const auto record_answers = [&](double fill_ratio) {
+    for (std::size_t index = 0; index < 3 * kMemberCount; ++index) {
+      size.record_fill_ratio(set, index % kMemberCount == 3 ? 0 : fill_ratio,
+                             {size.get_size(set), index % kMemberCount, kMemberCount}, now += 1s);
+    }
+  };
+  record_answers(0.6);
+  EXPECT_EQ(size.get_size(set), set.get_max_size());
+  record_answers(0.2);
+  EXPECT_LT(size.get_size(set), set.get_max_size() / 2);
+}
+
+TEST_F(DeliverySetTest, CongestedEntryNodeLimitsOnlyRejoinsThatNeedMessages) {
+  constexpr int kRejoinCount = 50;
+  const NodeId node_id = "c5-n4";
+  start_network(1);
   run_segment(2400);
-  for (int index = 0; index < 20; ++index) {
-    for (const NodeId& node_id : node_ids_) {
-      viewer_counts_[node_id] = node_id.ends_with("-n3") ? 0 : SetMember::kMaxShare * 3 / 5;
+  network_->get_node(node_id).context.set_link_source(
+      [](const NodeId&) { return LinkEstimate{.round_trip = 10ms, .congestion_delay = 450ms}; });
+  for (int index = 0; index < 3; ++index) {
+    viewer_counts_ = {{node_id, SetMember::kMaxShare}};
+    // A queue counts as load once the viewer threads report refused joins.
+    network_->send_request(
+        node_id, {.kind = ViewerRequest::Kind::kJoin, .channel = "final", .request_count = 100});
+    for (const pb::RenditionConfig& rendition : network_->config.renditions()) {
+      network_->start_request(node_id, ViewerRequest::Kind::kPlaylist, {}, rendition.name());
     }
-    // The entry nodes without viewers ask their routers.
-    run_segment(120);
+    run_segment(0);
+    network_->save_ladder({kSourceLog, kLogId.number + 1});
   }
-  backup_ids_.clear();
-  for (const NodeId& node_id : node_ids_) {
-    if (!node_id.ends_with("-n3")) continue;
-    for (int index = 0; index < 4; ++index) {
-      backup_ids_.insert(parse_hosts(network_->join_channel(node_id)).second);
+  network_->query = format_admission_token(network_->config);
+  const auto count_admissions = [&] {
+    std::vector<RequestId> request_ids(kRejoinCount);
+    for (RequestId& request_id : request_ids) {
+      request_id = network_->start_request(node_id, ViewerRequest::Kind::kJoin, {}, "");
     }
-  }
-  EXPECT_GT(backup_ids_.size(), 24U);
+    return std::ranges::count_if(request_ids, [&](RequestId request_id) {
+      return network_->wait_for_response(request_id).status == 200;
+    });
+  };
+  network_->run_for(500ms);
+  EXPECT_LT(count_admissions(), kRejoinCount / 2);
+  // The admitted ones have just confirmed the variants.
+  EXPECT_EQ(count_admissions(), kRejoinCount);
 }
 
 TEST_F(DeliverySetTest, SteeringServersWithoutViewersDoNotSendAllViewersToTheReplicas) {

@@ -36,13 +36,17 @@ void JoinRouter::handle_join(const ViewerRequest& request, const pb::ChannelConf
     entry->second.add_event(context_.get_time());
   }
   const bool is_rejoin = has_admission_token(request.query, config);
-  if (is_rejoin && !overload_.admit_rejoin()) {
+  const bool is_local = is_local_channel(config);
+  // A rejoin that needs no message costs no more than its refusal, after which the viewer would
+  // only connect to its other nodes again.
+  if (is_rejoin && !(is_local && member_.has_current_variants(config)) &&
+      !overload_.admit_rejoin()) {
     ViewerResponse response = create_shed_response(kRejoinRetryDelay, context_.generate_token());
     response.request_id = request.request_id;
     return context_.emit(std::move(response));
   }
   const auto join = std::make_shared<const Join>(
-      Join{request, config.id(), context_.get_time(), is_rejoin, is_local_channel(config)});
+      Join{request, config.id(), context_.get_time(), is_rejoin, is_local});
   client_.start_search({.channel_id = config.id(),
                         .timeout = kJoinTimeout,
                         .select_attempt =

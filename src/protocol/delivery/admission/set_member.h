@@ -30,6 +30,11 @@ class SetMember {
   // Includes those that have just joined.
   [[nodiscard]] double count_viewers(const pb::ChannelConfig& config);
 
+  // True if a join here is answered at once, without a barrier.
+  [[nodiscard]] bool has_current_variants(const pb::ChannelConfig& config) {
+    return variant_reader_.has_current_variants(config);
+  }
+
   // True if a member with this `reply` has its share of the channel, and no room to exceed it.
   [[nodiscard]] static bool is_full(const pb::AdmitReply& reply, double max_full_load);
 

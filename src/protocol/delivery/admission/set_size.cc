@@ -37,8 +37,13 @@ void SetSize::record_join(const DeliverySet& set, std::size_t cabinet_node_count
   if (join_count_.get_count(now) >=
       std::max(kMinRaidCount, kRaidCountPerNode * static_cast<double>(cabinet_node_count))) {
     size_ = static_cast<double>(set.get_max_size());
-    demand_time_ = now;
+    delay_shrinking(now + kShrinkDelay);
   }
+}
+
+void SetSize::record_rejoin(MonotonicTime now) {
+  use_time_ = now;
+  delay_shrinking(now + kShrinkDelay);
 }
 
 void SetSize::record_full_member(const DeliverySet& set, const NodeId& node_id,
@@ -54,15 +59,16 @@ void SetSize::record_full_member(const DeliverySet& set, const NodeId& node_id,
   size_ = std::max(size_, size < cabinet_count
                               ? std::min(cabinet_count, std::max(size + 1, size * kGrowthFactor))
                               : std::max(size + cabinet_count, size * kGrowthFactor));
-  demand_time_ = now;
+  delay_shrinking(now + kShrinkDelay);
 }
 
 void SetSize::record_fill_ratio(const DeliverySet& set, double fill_ratio, const Position& position,
                                 MonotonicTime now) {
   use_time_ = now;
   const bool is_older_member = 2 * position.index < position.member_count;
-  if (!is_older_member && fill_ratio >= kShrinkFillRatio) demand_time_ = now;
-  if (now - demand_time_ < kShrinkDelay) return;
+  // Beside such a member, an empty one has probably restarted, or is on a slow host.
+  if (!is_older_member && fill_ratio >= kShrinkFillRatio) delay_shrinking(now + kShrinkDelay);
+  if (now < min_shrink_time_) return;
   const auto size = static_cast<double>(std::min(position.set_size, set.get_max_size()));
   if (is_older_member) {
     // The older half has had the time to fill.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <map>
 
@@ -22,7 +23,7 @@ class SetSize {
   void record_join(const DeliverySet& set, std::size_t cabinet_node_count, MonotonicTime now);
   // Members count only the viewers that get segments, so a failure looks like a smaller audience.
   // The set therefore does not shrink while viewers join again.
-  void record_rejoin(MonotonicTime now) { use_time_ = demand_time_ = now; }
+  void record_rejoin(MonotonicTime now);
 
   // A node's position when it was asked.
   struct Position {
@@ -39,9 +40,11 @@ class SetSize {
   [[nodiscard]] static std::size_t get_newest_index(std::size_t member_count);
 
  private:
+  void delay_shrinking(MonotonicTime time) { min_shrink_time_ = std::max(min_shrink_time_, time); }
+
   double size_ = 0;
   DecayingCount join_count_{500ms};
-  MonotonicTime demand_time_ = kDistantPast;  // Of the last sign that the set is not too large.
+  MonotonicTime min_shrink_time_ = kDistantPast;
   MonotonicTime use_time_ = kDistantPast;
   std::map<NodeId, MonotonicTime> full_times_;
 };
