@@ -242,6 +242,112 @@ TEST_F(DeliverySetTest, RejoinsDuringAStallReachNoFurtherNodeAndSendFewMessages)
   }
 }
 
+// No viewer gets a segment, so every member counts none.
+TEST_F(DeliverySetTest, RejoinsOfAStalledPopularChannelStayAtTheirEntryNodes) {
+  start_network(1);
+  run_segment(2400);
+  int request_count = 0;
+  network_->filter = [&](const NodeId& source, const SendMessage& send) {
+    request_count +=
+        static_cast<int>(send.message.delivery().has_admit_request() && source != send.destination);
+    return true;
+  };
+  network_->query = format_admission_token(network_->config);
+  for (int index = 0; index < 12; ++index) {
+    viewer_counts_.clear();
+    backup_ids_.clear();
+    request_count = 0;
+    run_segment(480);
+  }
+  EXPECT_EQ(viewer_counts_.size(), node_ids_.size());
+  EXPECT_GT(backup_ids_.size(), 100U);
+  EXPECT_EQ(request_count, 0);
+}
+
+// The rejoins are too few for an entry node to serve them itself.
+TEST_F(DeliverySetTest, DoesNotShrinkWhileViewersJoinAgain) {
+  start_network(1);
+  run_segment(2400);
+  network_->query = format_admission_token(network_->config);
+  for (int index = 0; index < 15; ++index) {
+    viewer_counts_.clear();
+    backup_ids_.clear();
+    run_segment(48);
+  }
+  EXPECT_GT(viewer_counts_.size(), 24U);
+  EXPECT_GT(backup_ids_.size(), 24U);
+}
+
+TEST_F(DeliverySetTest, DoesNotShrinkForMembersThatHaveLostTheirViewers) {
+  start_network(1);
+  const DeliverySet set(network_->get_node("c5-n0").context, network_->config);
+  constexpr std::size_t kMemberCount = 10;
+  MonotonicTime now = network_->get_time();
+  SetSize size;
+  for (int index = 0; index < 100; ++index) size.record_join(set, kMemberCount, now);
+  // One member answers in each second, and the fourth has no viewers.
+  const auto record_answers = [&](double fill_ratio) {
+    for (std::size_t index = 0; index < 3 * kMemberCount; ++index) {
+      size.record_fill_ratio(set, index % kMemberCount == 3 ? 0 : fill_ratio,
+                             {size.get_size(set), index % kMemberCount, kMemberCount}, now += 1s);
+    }
+  };
+  record_answers(0.6);
+  EXPECT_EQ(size.get_size(set), set.get_max_size());
+  record_answers(0.2);
+  EXPECT_LT(size.get_size(set), set.get_max_size() / 2);
+}
+
+TEST_F(DeliverySetTest, CongestedEntryNodeLimitsOnlyRejoinsThatNeedMessages) {
+  constexpr int kRejoinCount = 50;
+  const NodeId node_id = "c5-n4";
+  start_network(1);
+  run_segment(2400);
+  network_->get_node(node_id).context.set_link_source(
+      [](const NodeId&) { return LinkEstimate{.round_trip = 10ms, .congestion_delay = 450ms}; });
+  for (int index = 0; index < 3; ++index) {
+    viewer_counts_ = {{node_id, SetMember::kMaxShare}};
+    // A queue counts as load once the viewer threads report refused joins.
+    network_->send_request(
+        node_id, {.kind = ViewerRequest::Kind::kJoin, .channel = "final", .request_count = 100});
+    for (const pb::RenditionConfig& rendition : network_->config.renditions()) {
+      network_->start_request(node_id, ViewerRequest::Kind::kPlaylist, {}, rendition.name());
+    }
+    run_segment(0);
+    network_->save_ladder({kSourceLog, kLogId.number + 1});
+  }
+  network_->query = format_admission_token(network_->config);
+  const auto count_admissions = [&] {
+    std::vector<RequestId> request_ids(kRejoinCount);
+    for (RequestId& request_id : request_ids) {
+      request_id = network_->start_request(node_id, ViewerRequest::Kind::kJoin, {}, "");
+    }
+    return std::ranges::count_if(request_ids, [&](RequestId request_id) {
+      return network_->wait_for_response(request_id).status == 200;
+    });
+  };
+  network_->run_for(500ms);
+  EXPECT_LT(count_admissions(), kRejoinCount / 2);
+  // The admitted ones have just confirmed the variants.
+  EXPECT_EQ(count_admissions(), kRejoinCount);
+}
+
+TEST_F(DeliverySetTest, SteeringServersWithoutViewersDoNotSendAllViewersToTheReplicas) {
+  start_network(1);
+  run_segment(2400);
+  viewer_counts_.clear();
+  for (int index = 0; index < 6; ++index) run_segment(0);
+  // The raid's first viewers have backups in a small set.
+  std::erase_if(viewers_, [](const Viewer& viewer) { return viewer.backup_id.ends_with("-n0"); });
+  // Each has failed over to its backup, and needs a new one.
+  for (Viewer& viewer : viewers_) viewer.node_id = viewer.backup_id;
+  run_steering_interval();
+  const auto replica_backup_count = std::ranges::count_if(viewers_, [&](const Viewer& viewer) {
+    return network_->get_node(viewer.backup_id).replica.active;
+  });
+  EXPECT_LT(replica_backup_count, std::ssize(viewers_) / 4);
+}
+
 TEST_F(DeliverySetTest, SkipsDeadMembersAndADeadRouter) {
   start_network(1);
   run_segment(40);

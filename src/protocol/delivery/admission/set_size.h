@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <map>
 
@@ -20,6 +21,9 @@ class SetSize {
 
   // Counts a join that is no rejoin. A raid extends the set to the whole region.
   void record_join(const DeliverySet& set, std::size_t cabinet_node_count, MonotonicTime now);
+  // Members count only the viewers that get segments, so a failure looks like a smaller audience.
+  // The set therefore does not shrink while viewers join again.
+  void record_rejoin(MonotonicTime now);
 
   // A node's position when it was asked.
   struct Position {
@@ -36,9 +40,11 @@ class SetSize {
   [[nodiscard]] static std::size_t get_newest_index(std::size_t member_count);
 
  private:
+  void delay_shrinking(MonotonicTime time) { min_shrink_time_ = std::max(min_shrink_time_, time); }
+
   double size_ = 0;
   DecayingCount join_count_{500ms};
-  MonotonicTime growth_time_ = kDistantPast;
+  MonotonicTime min_shrink_time_ = kDistantPast;
   MonotonicTime use_time_ = kDistantPast;
   std::map<NodeId, MonotonicTime> full_times_;
 };
