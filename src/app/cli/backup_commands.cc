@@ -64,6 +64,7 @@ void run_restore(const BackupOptions& options) {
   const Json backup = client::read_backup_file(options.path);
   const RestoreCheck check(backup);
   const client::AdminClient admin = options.create_client();
+  bool has_replaced_etcd = false;
   if (!wait_for_store(admin)) {
     if (options.directory.empty()) {
       throw Error(
@@ -73,10 +74,13 @@ void run_restore(const BackupOptions& options) {
     if (!cluster::restart_control_plane(options.directory)) {
       fmt::print(stderr, "etcd has lost its quorum. Starting an empty one.\n");
       cluster::replace_etcd(options.directory);
+      has_replaced_etcd = true;
     }
   }
   check.check_cluster(admin, options.allows_foreign);
   const Json result = admin.restore_backup(backup);
+  // As in the runbook. The store is verified, so every node that reports has uploaded.
+  if (has_replaced_etcd) admin.accept_store();
   if (options.prints_json) return print_json(result);
   fmt::print(
       "Restored {} nodes and {} channel names. The cluster has the others, as new or newer.\n",
