@@ -20,3 +20,8 @@ So the lease depended on both other replicas, and the loss of either would have 
 The fence is unchanged, so the model, which has no leases, is too.
 
 Test: `LeaseGrantorTest`.
+
+## The zombie's seed 56
+
+With `zombie_primary`, seed 56 has the same report, with and without this fix. Two standbys compete for epoch 2, and neither wins, but one replica has promised it. A correct primary then takes a new epoch.
+The zombie ignores the promise, and continues with two replicas, so the channel really stays degraded. `ZombiePrimaryBreaksNoSafetyPromise` must therefore allow `P32 delay`.

@@ -27,6 +27,8 @@ Only the last was built. It costs one write per era. Release 0.4.0 ignores the k
 
 `cluster restore` starts an era, but follows no loss. It therefore keeps a store complete, or else a cluster that was rebuilt under new node ids would wait for the backup's nodes.
 
+**Wrong guess: no documented procedure would need another command.** A local `cluster restore` replaces an etcd that two lost cabinets have left without a quorum, and a test then listed the channels. In that case the command now also accepts the store.
+
 ## What remains
 
 - A record that the store has is served at once, although absent nodes may know a later change of it.
