@@ -100,4 +100,4 @@ The commit and lease rules did not change, so the model did not: a held acknowle
 | Commit stage: median; p99, ms | 21; 25 | 31; 42 |
 | CPU seconds of the machine | 484, 491, 476 | 389, 399, 390 |
 
-**The segment delay is over the allowed 10%.** An earlier commit had 160 to 184 ms in longer runs. The stages that grew are the log's, so the likely causes are in this entry: last chunks that wait for each other, and appends without parity. They were not measured apart, and the failover of 1,075 ms was not examined.
+**The segment delay is over the allowed 10%.** An earlier commit had 160 to 184 ms in longer runs. The stages that grew are the log's, so the likely causes are in this entry: last chunks that wait for each other, and appends without parity. They were not measured apart, and the failover of 1,075 ms was not examined. [The tail of a segment](segment-tail.md) has the causes and the fixes.
