@@ -341,6 +341,7 @@ TEST(ChannelMeasurement, DISABLED_PrintsCostByKind) {
       {"on demand", add_fleet({.is_on_demand = true})},
       {"low latency", add_fleet({.low_latency = true})}};
   std::vector<std::future<Rates>> runs;
+  runs.reserve(columns.size() * kSeedCount);
   for (std::size_t index = 0; index < columns.size() * kSeedCount; ++index) {
     runs.push_back(std::async(std::launch::async, [&, index] {
       return SteadyChannel(index % kSeedCount + 1, columns[index / kSeedCount].second)
