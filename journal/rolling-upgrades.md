@@ -18,7 +18,7 @@ A cap changes only what a process registers and accepts. It cannot show that an 
 
 ## A restored etcd stayed at level 1
 
-Found by reading, and reproduced by a unit test. A controller took the level from a node's report only if every stored record supported it. Uploads renew the nodes' records, but not the controllers'.
+Found by reading. A unit test reproduces it, and so did one of 90 seeds of `channel_lifecycle`. A controller took the level from a node's report only if every stored record supported it. Uploads renew the nodes' records, but not the controllers'.
 With an etcd from before the upgrade and one controller down, cues were refused until that controller returned, and an earlier program could join.
 
 | Option | |

@@ -76,7 +76,7 @@ const ProcessConfig& check_data_directory(const ProcessConfig& config,
   if (!snapshot.ParseFromString(read_payload(config.data_directory / "directory",
                                              storage::kDirectoryMagic,
                                              storage::kMaxDirectoryFormatVersion))) {
-    return config;
+    snapshot.Clear();  // The node discards it.
   }
   if (!controllers.empty() &&
       is_foreign_snapshot(snapshot, config.self, !saved.empty(), controllers)) {
