@@ -14,6 +14,8 @@ Level negotiation existed, and [its design](zones-and-budgets.md#the-protocol-le
 The first plan for the simulator was an operator who stops rolling back before a finalization can succeed, so that no process would need to exit. A paused controller can hold a request for seconds, though, so that order cannot be arranged.
 The simulated process now exits as the real one does, and the operator acts in any order.
 
+One run in three failed in the test itself: it healed a whole cabinet just after starting its node, whose admin port was not yet open. It now starts each process once.
+
 A cap changes only what a process registers and accepts. It cannot show that an earlier program misreads a record, so the simulator checks instead that no such record reaches a disk.
 
 ## A restored etcd stayed at level 1

@@ -97,9 +97,11 @@ class Operator:
 
     def return_cabinet(self, level):
         cabinet, self.lost_cabinet = self.lost_cabinet, None
+        for process in self.cluster.get_cabinet(f"{cabinet}-n1"):
+            if process["role"] == "etcd":
+                self.cluster.run_command("fault", "heal", "--node", process["id"])
         for process in self.list_processes(cabinet):
             self.start_process(process, level)
-        self.cluster.run_command("fault", "heal", "--cabinet", cabinet)  # Its etcd member.
         self.wait_for_level(cabinet, level)
 
     def wait_for_level(self, cabinet, level):
