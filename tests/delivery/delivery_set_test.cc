@@ -363,6 +363,33 @@ TEST_F(DeliverySetTest, SkipsDeadMembersAndADeadRouter) {
   }
 }
 
+// Both routers of a cabinet, and the two members in turn. Their timeouts outlast a join.
+TEST_F(DeliverySetTest, SkipsRoutersAndAMemberOnSlowHosts) {
+  start_network(1);
+  run_segment(40);
+  const std::map<NodeId, std::uint32_t> members = viewer_counts_;
+  for (const auto& [member_id, count] : members) {
+    start_network(1);
+    for (const NodeId& node_id : {NodeId("c5-n0"), NodeId("c5-n1"), member_id}) {
+      network_->added_delays[node_id] = 1s;
+    }
+    for (const NodeId& node_id : node_ids_) {
+      network_->get_node(node_id).context.set_link_source([this](const NodeId& peer) {
+        const Duration delay = network_->added_delays[peer];
+        return LinkEstimate{.round_trip = 10ms + delay, .peer_congestion_delay = delay};
+      });
+    }
+    for (const char* node_id : {"c5-n2", "c5-n3", "c5-n4", "c6-n2", "c7-n2", "c8-n2", "c9-n2"}) {
+      const TimedResponse response = network_->join_channel(node_id);
+      ASSERT_EQ(response.status, 200) << node_id;
+      EXPECT_LT(response.latency, 100ms) << node_id;
+      const auto [target_id, backup_id] = parse_hosts(response);
+      EXPECT_NE(target_id, member_id);
+      EXPECT_NE(backup_id, member_id);
+    }
+  }
+}
+
 TEST_F(DeliverySetTest, BusyMemberGivesWayOnlyIfOtherNodesHaveRoom) {
   start_network(1);
   run_segment(40);

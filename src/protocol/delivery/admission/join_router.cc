@@ -9,6 +9,7 @@
 #include "delivery/admission/join_playlist.h"
 #include "delivery/admission/member_selection.h"
 #include "delivery/relay/relay_tree.h"
+#include "delivery/relay/slow_host.h"
 #include "delivery/serving/responses.h"
 
 namespace vmesh::delivery {
@@ -26,6 +27,23 @@ constexpr Duration kJoinTimeConstant = 2s;
 constexpr double kMinLocalJoinCount = 2;
 constexpr double kMinLocalViewerCount = SetMember::kMaxShare / 4.0;
 constexpr Duration kReferenceLifetime = 2s;
+constexpr std::size_t kRouterCount = 2;
+constexpr std::size_t kRouterCandidateCount = 8;
+
+// Returns the cabinet's relays. Every entry node replaces one on a slow host by the same next node,
+// which therefore still sees a raid.
+std::vector<NodeId> list_routers(const Context& context, const pb::ChannelConfig& config) {
+  const Directory& directory = context.get_directory();
+  std::vector<NodeId> router_ids;
+  for (NodeId& node_id : sort_nodes(directory, config, context.get_settings().self.cabinet(),
+                                    kRouterCandidateCount)) {
+    if (router_ids.size() < kRouterCount && is_available(*directory.find_node(node_id)) &&
+        !has_slow_host(context.get_link(node_id))) {
+      router_ids.push_back(std::move(node_id));
+    }
+  }
+  return router_ids;
+}
 
 }  // namespace
 
@@ -142,12 +160,7 @@ std::optional<NodeId> JoinRouter::select_router(const pb::ChannelConfig& config,
     if (attempt.has_refused) return std::nullopt;  // The other router would ask the same members.
     asked_ids.push_back(attempt.node_id);
   }
-  const Directory& directory = context_.get_directory();
-  std::vector<NodeId> router_ids =
-      select_relays(directory, config, context_.get_settings().self.cabinet());
-  std::erase_if(router_ids, [&](const NodeId& node_id) {
-    return !is_available(*directory.find_node(node_id));
-  });
+  std::vector<NodeId> router_ids = list_routers(context_, config);
   // A draining node has no last resort, and its cabinet may be stopping with it.
   if (router_ids.empty() || context_.is_draining()) router_ids.push_back(context_.get_node_id());
   std::erase_if(router_ids,

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "delivery/relay/slow_host.h"
+
 namespace vmesh::delivery {
 namespace {
 
@@ -154,7 +156,7 @@ bool MemberSelection::can_ask(const NodeId& node_id) const {
   const bool was_asked = std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
     return attempt.node_id == node_id && !(attempt.has_refused && attempt.request.has_max_load());
   });
-  return !was_asked && !peers_.is_silent(node_id);
+  return !was_asked && !peers_.is_silent(node_id) && !has_slow_host(context_.get_link(node_id));
 }
 
 bool MemberSelection::has_room(const NodeId& node_id) const {

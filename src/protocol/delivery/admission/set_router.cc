@@ -5,6 +5,7 @@
 
 #include "delivery/admission/member_selection.h"
 #include "delivery/admission/set_member.h"
+#include "delivery/relay/slow_host.h"
 
 namespace vmesh::delivery {
 namespace {
@@ -89,7 +90,8 @@ const pb::NodeInfo* SetRouter::select_backup(const pb::ChannelConfig& config,
   const std::uint64_t seed = context_.generate_token();
   const pb::NodeInfo* backup = set.select_backup(node, size, seed, [&](const pb::NodeInfo& other) {
     return accepts_scheme(other, is_secure) && !peers_.is_silent(other.id()) &&
-           !peers_.is_cabinet_silent(other.cabinet());
+           !peers_.is_cabinet_silent(other.cabinet()) &&
+           !has_slow_host(context_.get_link(other.id()));
   });
   if (backup != nullptr) return backup;
   backup = set.select_backup(node, size, seed, [&](const pb::NodeInfo& other) {

@@ -5,6 +5,7 @@
 
 #include "core/channel.h"
 #include "delivery/relay/messages.h"
+#include "delivery/relay/slow_host.h"
 
 namespace vmesh::delivery {
 namespace {
@@ -42,8 +43,6 @@ constexpr Duration kRedundantLagTolerance = 200ms;
 constexpr Duration kFirstNoticeTolerance = 750ms;
 // The pushes return to a preferred source after it has been healthy for this long.
 constexpr Duration kDemotionDuration = 6s;
-// A source is slow if its host's queue exceeds twice this node's own by this much.
-constexpr Duration kSlowQueueMargin = 100ms;
 // Longer than the relay keeps the subscription of a dead feeder.
 constexpr Duration kFeederRetryInterval = 10s;
 
@@ -64,13 +63,6 @@ Duration get_probe_spacing(const LinkEstimate& link) {
 
 Duration get_silence_timeout(const LinkEstimate& link) {
   return std::max(get_reply_timeout(link), compute_allowance(link.get_load_delay()));
-}
-
-// A source in this node's cabinet may report the queue of an uplink that this link does not pass,
-// and a long round trip alone may be a long path.
-bool has_slow_host(const LinkEstimate& link) {
-  return std::min(link.peer_congestion_delay, link.round_trip) >
-         2 * link.congestion_delay + kSlowQueueMargin;
 }
 
 // Smaller changes travel with the next barrier or renewal.
@@ -371,7 +363,10 @@ bool Upstream::enable_links() {
       disable_link(link);
       continue;
     }
-    has_enabled_link |= !std::exchange(link.is_enabled, true);
+    if (!std::exchange(link.is_enabled, true)) {
+      has_enabled_link = true;
+      update_health(link);  // Its host may be known to be slow.
+    }
     // A substitute would wait for the same replicas, and in a congested fleet many are slow too.
     const bool is_slow_relay =
         has_role(link, Source::Role::kRegular) && !link.source.is_origin && is_slow(link);
