@@ -76,6 +76,11 @@ With two of 30 simulated nodes behind 250 ms each way, 55 of 2,800 polls at the 
 | Counting the wait for a CPU | A relay that its own children saturate would send them to other cabinets. That case has its withdrawals |
 | The entry node as the router, if both relays are slow | It sees too few joins to detect a raid |
 
+## The simulator shows no gain
+
+Seeds 1 to 8 of `--shared-bottleneck` stall 11.3% of the time before, and 10.9% after. Three fail before, and four after: leases move in one and in three of them, once or twice each.
+Its 25 viewers per node fill no member's share, and its hosts are equally slow, so it has neither cause.
+
 ## What stands in the way
 
 **None of these changes had run on real hosts when this was written.**
