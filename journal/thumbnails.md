@@ -37,6 +37,8 @@ their lead was not measured. Such dates also made a picture seem up to 2 s young
 date now never makes a segment's end younger than 2 s, and may lead by 3 s. A picture therefore lasts
 4 s instead of 4 to 6 s.
 
+Barriers now wait for a second segment, because [a timeout saves the first one late](testing-http2-and-thumbnails.md).
+
 The budget is 8 s in the core, 1 s in a viewer thread's cache, and 1 s for transit. `max-age` is the
 rest of the 8 s.
 

@@ -185,13 +185,30 @@ TEST_F(PictureReaderTest, LongGopIsReadFromItsKeyframeToTheNewestSegment) {
   EXPECT_EQ(*get_thumbnail().body, "10b ");
 }
 
-TEST_F(PictureReaderTest, WaitsForTheNextSegmentIfDatesAreWrong) {
+TEST_F(PictureReaderTest, RefusesTheSegmentThatTheTimeoutOfASessionSaves) {
+  for (const Duration offset : {0h, -1h, 1h}) {
+    create_network(1);
+    date_offset = offset;
+    is_on_air = true;
+    run_for(9s);
+    is_on_air = false;
+    run_for(9s);
+    const RequestId request_id = start_request();
+    run_for(1s);
+    date_offset -= 10s;  // Its frames arrived before the pause.
+    save_segment();
+    run_for(6s);
+    EXPECT_THAT(*network->wait_for_response(request_id).body, HasSubstr("off_air"));
+  }
+}
+
+TEST_F(PictureReaderTest, WaitsForASegmentThatBeginsLaterIfDatesAreWrong) {
   for (const Duration offset : {-1h, 1h}) {
     create_network(1);
     date_offset = offset;
     is_on_air = true;
     run_for(9s);
-    EXPECT_EQ(*get_thumbnail().body, "4a ");
+    EXPECT_EQ(*get_thumbnail().body, "5a ");
     is_on_air = false;
     run_for(10s);
     EXPECT_THAT(*get_thumbnail().body, HasSubstr("off_air"));

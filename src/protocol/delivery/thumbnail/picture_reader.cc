@@ -106,6 +106,8 @@ bool PictureReader::select_segments(const pb::ChannelConfig& config, Read& read)
   }
   if (!read.evidence || read.evidence->next_sequence == source.next_sequence()) {
     read.evidence = {.next_sequence = source.next_sequence(), .barrier_time = read.ticket_time};
+  } else {
+    read.start_time = read.evidence->barrier_time;
   }
   read.evidence->now = context_.get_time();
   read.evidence->unix_time_ms = context_.get_unix_time_ms();

@@ -15,7 +15,7 @@ namespace vmesh::delivery {
 class PictureReader final : public ThumbnailScheduler::Reader {
  public:
   static constexpr Duration kPollInterval = 500ms;
-  // For a new segment, if none is known to be recent.
+  // For each of two new segments, if none is known to be recent.
   static constexpr Duration kOffAirTimeout = 3s;
   static constexpr std::uint64_t kMaxSegmentsSize = 64 << 20;  // In bytes, of all attempts.
 
@@ -32,8 +32,8 @@ class PictureReader final : public ThumbnailScheduler::Reader {
   struct Read {
     Read(TimerQueue& timers, std::function<void()> callback) : timer(timers, std::move(callback)) {}
 
-    Epoch first_epoch = 0;  // The streams of another one have other tickets and segments.
-    MonotonicTime start_time;
+    Epoch first_epoch = 0;     // The streams of another one have other tickets and segments.
+    MonotonicTime start_time;  // Of the wait for the first new segment, and then for the second.
     std::optional<ReadBarrier::Ticket> ticket;  // Empty between a confirmation and the next poll.
     MonotonicTime ticket_time;
     std::optional<AgeEvidence> evidence;  // Empty before the first confirmation.

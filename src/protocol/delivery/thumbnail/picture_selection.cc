@@ -21,13 +21,15 @@ MonotonicTime estimate_start_time(const pb::SegmentInfo& info, const AgeEvidence
   const Duration duration = std::chrono::microseconds(info.duration_us());
   const Duration end_age =
       std::chrono::milliseconds(evidence.unix_time_ms - info.media().unix_time_ms()) - duration;
-  MonotonicTime end_time = kDistantPast;
-  if (end_age >= -kMaxDateLead)
-    end_time = evidence.now - std::max<Duration>(end_age, kTargetDuration);
-  if (info.sequence() >= evidence.next_sequence) {
-    end_time = std::max(end_time, evidence.barrier_time);
+  MonotonicTime start_time = kDistantPast;
+  if (end_age >= -kMaxDateLead) {
+    start_time = evidence.now - std::max<Duration>(end_age, kTargetDuration) - duration;
   }
-  return end_time - duration;
+  // Segment next_sequence itself has no bound: a session's timeout saves it long after its frames.
+  if (info.sequence() > evidence.next_sequence) {
+    start_time = std::max(start_time, evidence.barrier_time);
+  }
+  return start_time;
 }
 
 int round_to_even(double size) { return std::max(2, 2 * static_cast<int>(std::lround(size / 2))); }

@@ -20,7 +20,7 @@ inline constexpr Duration kMaxSelectedAge = 5s;
 struct AgeEvidence {
   MonotonicTime now;
   std::int64_t unix_time_ms = 0;  // At `now`.
-  // The segments from `next_sequence` on were saved after `barrier_time`.
+  // Segment `next_sequence` was saved after `barrier_time`, so the later ones began after it.
   Sequence next_sequence = 0;
   MonotonicTime barrier_time = kDistantPast;
 };

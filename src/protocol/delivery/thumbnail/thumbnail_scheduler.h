@@ -21,7 +21,7 @@ class ThumbnailScheduler {
   // Of the 10 s that a picture may be old, one is for the viewer threads' cache and one for
   // transit.
   static constexpr Duration kMaxPictureAge = 8s;
-  static constexpr Duration kAttemptTimeout = 5s;
+  static constexpr Duration kAttemptTimeout = 6s;
   static constexpr Duration kReadRetryDelay = 1s;
   static constexpr Duration kJobRetryDelay = 3s;
   static constexpr std::size_t kMaxAttemptCount = 256;
