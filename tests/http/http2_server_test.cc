@@ -337,6 +337,14 @@ TEST_F(Http2ServerTest, EndsConnectionThatFloodsControlFrames) {
   EXPECT_EQ(connect_client().fetch_target(kPlaylist).status, 200);
 }
 
+// The client sends one WINDOW_UPDATE for each 511 bytes, about 4,400 in all.
+TEST_F(Http2ServerTest, CreditsTheBytesOfShortDataFramesToTheFrameLimit) {
+  start_server();
+  Http2Client client = connect_client({.stream_window_size = 511});
+  for (int index = 0; index < 3; ++index)
+    EXPECT_TRUE(client.fetch_target(kSegment).body == *segment_);
+}
+
 TEST_F(Http2ServerTest, RefusesConnectionAboveLimitWithRetryAfter) {
   start_server({.max_connection_count = 1});
   Http2Client admitted = connect_client();

@@ -25,8 +25,8 @@ constexpr std::size_t kMaxHeldTextSize = 4 << 20;
 // A client may send this many frames, and more as time passes and as it receives responses.
 constexpr double kInitialFrameCount = 1000;
 constexpr double kFramesPerSecond = 100;
-constexpr std::int64_t kFramesPerResponse = 8;
-constexpr std::size_t kBodySizePerFrame = 512;
+constexpr double kFramesPerResponse = 8;
+constexpr double kBodySizePerFrame = 512;
 
 // nghttp2 enforces these.
 constexpr std::uint64_t kMaxResetBurstCount = 200;
@@ -338,7 +338,7 @@ void Http2Session::read_frames() {
     remove_closed_streams();
     const double allowed_count =
         kInitialFrameCount + kFramesPerSecond * to_seconds(context_.now - start_time_);
-    if (static_cast<double>(-frame_balance_) > allowed_count) {
+    if (-frame_balance_ > allowed_count) {
       nghttp2_session_terminate_session(session_.get(), NGHTTP2_ENHANCE_YOUR_CALM);
       return;
     }
@@ -537,7 +537,7 @@ void Http2Session::write_data(Stream& stream, std::string_view frame_header, std
   stall_deadline_ = MonotonicTime::max();
   written_size_ += frame_header.size() + size;
   has_written_paced_body_ |= stream.exchange.is_paced();
-  frame_balance_ += static_cast<std::int64_t>(size / kBodySizePerFrame);
+  frame_balance_ += static_cast<double>(size) / kBodySizePerFrame;
 }
 
 bool Http2Session::update_deadlines() {

@@ -125,7 +125,7 @@ class Http2Session {
   MonotonicTime idle_deadline_;                          // Applies without open streams.
   MonotonicTime stall_deadline_ = MonotonicTime::max();  // Set while no body can be sent.
   MonotonicTime next_ping_time_ = kDistantPast;
-  std::int64_t frame_balance_ = 0;       // What responses have earned, less the frames received.
+  double frame_balance_ = 0;             // What responses have earned, less the frames received.
   std::size_t written_size_ = 0;         // Of the current write.
   bool has_written_paced_body_ = false;  // Likewise.
   bool is_input_exhausted_ = false;      // The last process_io has read all complete records.
