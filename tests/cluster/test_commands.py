@@ -180,3 +180,9 @@ def test_cluster_runs_in_a_directory_with_special_characters(unstarted_cluster):
     cluster.directory = cluster.directory.with_name("a,b=c#d?e%zz:f'\"\\$é\n[g]")
     cluster.start(cabinet_sizes="1,1,1").create_channel("final")
     assert set(cluster.get_process_states().values()) == {"running"}
+
+
+def test_help_shows_no_default_of_a_boolean_and_names_each_revocable_role(vmesh):
+    assert "--suspended [true|false] " in vmesh.run_command("channel", "create", "--help")
+    text = vmesh.run_command("credentials", "revoke", "--help")
+    assert all(role in text for role in ("node", "controller", "etcd", "backend", "recorder"))

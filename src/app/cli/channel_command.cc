@@ -266,8 +266,8 @@ void add_boolean_option(CLI::App& command, const char* name, Json& settings, con
       .add_option_function<bool>(
           name, [&settings, key](bool value) { settings[key] = value; }, description)
       ->expected(0, 1)
-      ->default_str("true")
-      ->type_name("true|false");
+      ->default_str("true")  // The value of an option without one. The help must not show it.
+      ->option_text("[true|false]");
 }
 
 void add_list_options(CLI::App& command, ChannelOptions& options) {

@@ -98,11 +98,11 @@ void check_revocable_process(const std::vector<cluster::Process>& processes,
     return fmt::print(stderr, "No controller knows the nodes, so id={} is not checked.\n", id);
   }
   if (process == processes.end()) {
-    throw Error("unknown_process",
-                "the cluster has no process with id={}; for an administrator, a backend or a "
-                "removed process, "
-                "add --unregistered",
-                id);
+    throw Error(
+        "unknown_process",
+        "the cluster has no process with id={}; for an administrator, a backend, a recorder or "
+        "a removed process, add --unregistered",
+        id);
   }
   if (process->role == cluster::kEtcdRole) {
     throw Error(
@@ -131,7 +131,9 @@ void add_revoke_command(CLI::App& parent) {
   const auto options = std::make_shared<RevokeOptions>();
   CLI::App& command =
       *parent.add_subcommand("revoke", "Permanently refuse every certificate with an id");
-  command.add_option("id", options->id, "The id of a node, controller, administrator or backend")
+  command
+      .add_option("id", options->id,
+                  "The id of a node, controller, etcd member, administrator, backend or recorder")
       ->required();
   command.add_flag("--unregistered", options->is_unregistered,
                    "Accept an id that is no process of the cluster, such as an administrator's");
