@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "events/session_history.h"
+#include "log/lag_limits.h"
 #include "log/sessions.h"
 
 namespace vmesh::events {
@@ -13,8 +14,6 @@ using Event = pb::ChannelEvent;
 
 // A problem, or its absence, counts once it has lasted this long. A failover is shorter.
 constexpr Duration kHealthDelay = 1s;
-constexpr Duration kMaxInputLag = 3s;  // As in `channel show`.
-constexpr Sequence kMaxSegmentLag = 1;
 constexpr std::size_t kMaxNoticeCount = 64;  // Queued events without a number.
 // Anybody who knows a channel's name can cause refusals.
 constexpr double kRefusalBurstSize = 10;
@@ -31,11 +30,12 @@ std::string_view find_problem(const log::ChannelReplica& replica) {
     if (live_edge.idleness() != pb::IDLENESS_NONE) continue;
     if (!logs[number]->get_lease().is_live()) return "no_primary";
     if (live_edge.paused()) return "cpu_overload";
-    if (live_edge.next_sequence() + kMaxSegmentLag < input.next_sequence())
+    if (live_edge.next_sequence() + log::kMaxSegmentLag < input.next_sequence())
       return "rendition_lagging";
   }
   const std::optional<pb::InputStatus> status = log::find_input_status(input);
-  if (status && std::chrono::milliseconds(status->lag_ms()) >= kMaxInputLag) return "input_lagging";
+  if (status && std::chrono::milliseconds(status->lag_ms()) >= log::kMaxInputLag)
+    return "input_lagging";
   return {};
 }
 

@@ -9,6 +9,7 @@
 #include "core/channel.h"
 #include "core/error.h"
 #include "core/time.h"
+#include "log/lag_limits.h"
 #include "log/sessions.h"
 
 namespace vmesh::node {
@@ -17,8 +18,6 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr Duration kMaxFrameAge = 2s;
-constexpr Duration kMaxInputLag = 3s;
-constexpr Sequence kMaxSegmentLag = 1;
 constexpr std::uint32_t kMaxReplacementCount = 2;
 
 // Collects why a channel is not in full service. Its state is the worst effect of a problem.
@@ -144,7 +143,7 @@ class Diagnosis {
     const pb::LogSummary& tail = frames_.latest->tail();
     if (!tail.state().frames().open()) return;
     const std::optional<pb::InputStatus> input = log::find_input_status(tail.state().frames());
-    if (input && std::chrono::milliseconds(input->lag_ms()) >= kMaxInputLag) {
+    if (input && std::chrono::milliseconds(input->lag_ms()) >= log::kMaxInputLag) {
       add_problem(kDegraded, Error("input_lagging",
                                    "the input at {} is {:.1f} s behind real time: the "
                                    "broadcaster's encoder or uplink is too slow",
@@ -181,7 +180,7 @@ class Diagnosis {
                                "{} is paused: its primary {} lacks CPU, no standby has spare "
                                "cores, or it is still catching up",
                                rendition.name(), tail.epoch_start().holder()));
-    } else if (view.live_edge->next_sequence() + kMaxSegmentLag < input_sequence) {
+    } else if (view.live_edge->next_sequence() + log::kMaxSegmentLag < input_sequence) {
       add_problem(
           kStalled,
           Error("rendition_lagging", "{} is {} segments behind its input on {}", rendition.name(),
