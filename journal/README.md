@@ -34,6 +34,7 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [A queue that every node shares](shared-congestion.md)
 - [Rounds that share their syncs and packets](shared-rounds.md)
 - [Two lost notices delayed a segment by a whole batch](bug-lost-notices-delay-segment.md)
+- [The tail of a segment](segment-tail.md)
 
 ## Storage
 
@@ -102,6 +103,9 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Cheaper delivery: replicas as members, and sixty roots](flat-tree.md)
 - [Limits on the audience behind a shared queue](audience-limit.md)
 - [Recording and clips](recording.md)
+- [A stalled popular channel, and slow sources](stalled-popular-channel.md)
+- [HTTP/2](http2.md)
+- [Thumbnails](thumbnails.md)
 
 ## Control plane
 
@@ -118,6 +122,7 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Updating a channel](channel-updates.md)
 - [Events and webhooks](events.md)
 - [30,000 channels and the loss of a zone](next-target.md)
+- [Rolling upgrades](rolling-upgrades.md)
 
 ## Security
 
@@ -160,8 +165,7 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Preparing vmesh-bench for 252 hosts](fleet-tool-at-full-size.md)
 - [The whole fleet, with delivery sets and the overload manager](full-size-sets.md)
 - [Testing channel updates, signed playback and on-demand transcoding](testing-channels-and-access.md)
-
-[Checks of the integrated 0.3.0 code](release-checks.md) has the runs of whole scenarios, and the defects that they found.
+- [Checks of the integrated 0.3.0 code](release-checks.md)
 - [Which packets cross between hosts](packets-between-hosts.md)
 - [The whole fleet, with cheaper channels and relays](full-size-cheaper.md)
 - [A tenth of the next target, on real hosts](next-target-on-real-hosts.md)
@@ -169,6 +173,10 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [New seeds after the merge of six changes](seeds-after-merges.md)
 - [Testing events and webhooks](testing-events.md)
 - [Testing cues, recordings and clips](testing-cues-and-recording.md)
+- [Testing HTTP/2, thumbnails, the complete era and upgrades](testing-http2-and-thumbnails.md)
+- [Checking P28 to P34 from recorded traffic](promise-check-new-promises.md)
+- [The whole fleet, with replicas that leave slow hosts](full-size-evacuation.md)
+- [The promise check and the last figures of 0.5.0](promise-check-final.md)
 
 ## Bugs
 
@@ -500,3 +508,7 @@ One entry per bug: who found it, its cause, the fix and its test. The [known iss
 - [Three wrong answers of the dashboard and `channel show`](bug-operator-views.md)
 - [With parts, the page lost the first GOP of a session without B-frames](bug-page-drops-first-gop.md)
 - [Can a paused rendition serve N + 2 and not N + 1?](bug-paused-rendition-gap.md)
+- [A channel in full service stayed degraded](bug-channel-stays-degraded.md)
+- [No event when every replica was lost](bug-no-event-without-any-replica.md)
+- [Playlists that ended without a known merge](bug-playlist-ends-without-known-merge.md)
+- [An emptied etcd denied a channel](bug-restored-store-denies-channel.md)
