@@ -10,6 +10,10 @@ target_link_libraries(vmesh-sim simulator_library)
 
 add_executable(vmesh-fleet-sim fleet/main.cc)
 target_link_libraries(vmesh-fleet-sim simulator_library)
+# It replaces operator new, as ThreadSanitizer's runtime does. sim_test runs the same simulation.
+if(VMESH_SANITIZE STREQUAL thread)
+  set_target_properties(vmesh-fleet-sim PROPERTIES EXCLUDE_FROM_ALL ON)
+endif()
 
 add_executable(sim_test fleet/simulation_test.cc)
 # Only the fleet simulator has threads. ThreadSanitizer can find nothing in the other one.
