@@ -137,9 +137,17 @@ def check_events(checker):
                 items[1].__str__,
             )
         if session["end_time"]:
+            cause = items[1]["event"]["data"]["cause"]
+            # A concurrent `channel end` can close the session before the broadcaster's END does.
+            has_concurrent_end = any(
+                call["arguments"][2] == session["channel"]
+                and call["start"] < session["end_time"]
+                and session["time"] < call["time"]
+                for call in checker.list_admin_calls("end")
+            )
             checker.expect(
                 "P32 a session whose END was echoed has the cause broadcaster_ended",
-                items[1]["event"]["data"]["cause"] == "broadcaster_ended",
+                cause == "broadcaster_ended" or (has_concurrent_end and cause == "operator_ended"),
                 items[1]["time"],
                 items[1].__str__,
             )

@@ -577,13 +577,30 @@ class Checker:
                 )
                 if end - first < 2 * session["fps"]:
                     start, limit = (session["end_time"], 4) if session["end_time"] else (start, 15)
-                if self.has_deadlines(start, start + limit):
+                if self.has_deadlines(start, start + limit) and (
+                    listing_time <= start + limit
+                    or not self.is_name_undiscovered(channel, name, start, start + limit)
+                ):
                     self.expect(
                         f"P7 an acknowledged GOP is listed within {limit} s",
                         listing_time <= start + limit,
                         start,
                         lambda: f"{channel}/{name}/{sequence} after {listing_time - start:.2f} s",
                     )
+
+    def is_name_undiscovered(self, channel, name, start, end):
+        """True if no client requested the playlist of `name` before `end`, and no join between
+        `start` and `end` offered an earlier name of its rendition."""
+        return not any(
+            (request["channel"], request["name"]) == (channel, name) and request["start"] < end
+            for request in self.requests["playlist"]
+        ) and not any(
+            other[:4] == name[:4] and get_suffix(other) < get_suffix(name)
+            for request in self.requests["join"]
+            if request["channel"] == channel and request["status"] == 200
+            if start < request["start"] < end
+            for other in self.bodies[request["digest"]]["names"]
+        )
 
     def check_delays(self):
         self.delays = defaultdict(list)

@@ -84,6 +84,12 @@ def get_suffix(name):
     return int(name.partition(".")[2] or 1)
 
 
+def list_earlier_names(name, minimum_suffix):
+    """Return up to three names that precede `name`, with suffixes from `minimum_suffix`."""
+    rendition, suffix = name.partition(".")[0], get_suffix(name)
+    return [f"{rendition}.{index}" for index in range(max(minimum_suffix, suffix - 3), suffix)]
+
+
 class Run:
     def __init__(self, cluster, options):
         self.cluster, self.options = cluster, options
@@ -186,7 +192,7 @@ class Run:
     def record_body(self, channel, path, body, start):
         digest = harness.get_digest(body)
         name, _, resource = path.partition("?")[0].rpartition("/")
-        channel.missing.pop((name, resource), None)
+        channel.missing.pop((name, path.rpartition("/")[2]), None)
         if (channel.name, name, digest) in self.digests:
             return digest
         self.digests.add((channel.name, name, digest))
@@ -200,6 +206,9 @@ class Run:
             )
             for name in names:
                 rendition = name.partition(".")[0]
+                # A short broadcast can start and end between two successful joins.
+                for earlier in list_earlier_names(name, get_suffix(channel.names[rendition]) + 1):
+                    channel.missing[earlier, "playlist.m3u8?rewind=1"] = monotonic()
                 channel.names[rendition] = max(channel.names[rendition], name, key=get_suffix)
         elif resource == "playlist.m3u8":
             self.write_record("playlist", digest=digest, text=body.decode())
@@ -351,8 +360,7 @@ class Run:
             await self.request(client, node, channel, "index.m3u8")
         names = set(channel.ends) | set(channel.names.values())
         for name in list(names):
-            rendition, suffix = name.partition(".")[0], get_suffix(name)
-            names |= {f"{rendition}.{index}" for index in range(max(2, suffix - 3), suffix)}
+            names.update(list_earlier_names(name, 2))
         deadline = monotonic() + 40
         for name in sorted(names):
             for node in self.cluster.nodes:

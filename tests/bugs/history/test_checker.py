@@ -83,6 +83,12 @@ def delay_playlist(records, _):
         item["time"] += 1.5
 
 
+def refuse_playlists(records, _):
+    for item in find_responses(records, r"source/playlist\.m3u8.*"):
+        if 10 < item["time"] - records[0]["time"] < 30:
+            item["status"] = 503
+
+
 def delay_join(records, _):
     find_responses(records, r"index\.m3u8")[5]["time"] += 2.5
 
@@ -174,6 +180,10 @@ def alter_end_cause(records, _):
     find_events(records, "session.ended")[0]["event"]["data"]["cause"] = "replaced"
 
 
+def attribute_end_to_operator(records, _):
+    find_events(records, "session.ended")[0]["event"]["data"]["cause"] = "operator_ended"
+
+
 def delay_event(records, _):
     find_events(records, "session.started")[0]["time"] += 2.5
 
@@ -238,6 +248,7 @@ CASES = [
     (acknowledge_unsent_frames, "P21"),
     (delay_acknowledgement, "P13"),
     (delay_playlist, "P14"),
+    (refuse_playlists, "P7 an acknowledged GOP"),
     (delay_join, "P10"),
     (remove_syncs, "P1"),
     (remove_checkpoints, "P12"),
@@ -259,6 +270,7 @@ CASES = [
     (remove_session_end, "P32 each session"),
     (end_session_early, "P32 no frame"),
     (alter_end_cause, "P32 a session whose END"),
+    (attribute_end_to_operator, "P32 a session whose END"),
     (delay_event, "P32 an event arrives"),
     (repeat_cue, "P32 a cue starts"),
     (remove_cue_marker, "P32 a segment has"),
