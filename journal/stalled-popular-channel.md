@@ -92,3 +92,38 @@ Its 25 viewers per node fill no member's share, and its hosts are equally slow, 
 4. **Lease moves in the overload.** In the surge, 81% of the 3,700 moves for `degraded_link` led from a host with a queue of over 50 ms to one without, so they help. In the overload, 88% of 6,700 led to a host with such a queue, as did 95% of 3,000 for `cpu_overload`.
    Moves also separate a ladder's primaries, which is the likely reason why heartbeats rose from 119,000 to 175,000 a second, and sync notices from 100,000 to 181,000. The rule is unchanged.
 5. **Streams.** After the overload, 17,000 open in each second. Probes ask a random node whenever a segment is 300 ms late, and each such request subscribes up to three nodes for 10 s. I took that for an effect of the late segments, and left it.
+
+## A replica behind a queue of seconds
+
+Item 2 has two causes. Reconciliation's own timeouts are neither: a reply counts whenever it arrives.
+
+**The handshake.** A dial ended after 4.9 s, and its late answers got a reset. From a round trip of about 4.6 s, the server reached its own 12 repetitions first. A client also had only 10 s for its two or three round trips.
+Now an answer to an expired dial adds 1 s between the flights to that peer, and a client's 10 s count from its last answer. These are single runs of two real transports, through a delaying relay without loss:
+
+| Round trip, s | First message before, s | Datagrams | After, s | Datagrams |
+| --- | --- | --- | --- | --- |
+| 3; 4 | 7.5; 10 | 39; 46 | The same | The same |
+| 4.7 | None in 44 | 215 | 21 | 77 |
+| 6 | None in 44 | 317 | 20 | 81 |
+| 8 | None in 44 | 302 | 33 | 110 |
+
+Every round trip from 3 to 9 s, in steps of 0.2 s, connected within 41 s, or within 56 s when the server required a cookie.
+Longer intervals for every dial were rejected: a peer that restarts must be reached within 500 ms.
+
+**The link, which is not fixed.** It forgets a packet after `kMaxPacketAge`, 3 s, and a later acknowledgement does not count. So at a longer round trip its circuit breaker opens and never closes, and reconciliation's messages do not pass.
+A merge follows only if the controllers lose the host too. One simulated seed; the power returns 12 s after the queue begins:
+
+| Round trip to the slow replica | Its path to the controllers | Result |
+| --- | --- | --- |
+| 2 s | Fast | Reconciled 6 s after the return |
+| 3 s | Equally slow | Reconciled after 9 s |
+| 5 s; 8 s | Equally slow | Merged after 62 s |
+| 5 s | Fast | **Neither in 120 s**: `capacity/slow_replica_blocks_reconciliation` |
+
+That the full-size stalls were the last row is an inference: a path between two loaded hosts has both queues, and one to a controller has one. So the handshake's fix may not shorten them.
+
+| Option | Why not |
+| --- | --- |
+| A packet age that follows the round trip | The breaker is what keeps frames and repairs away from such a host, so it would get more packets under stress. Not tried |
+| Counting a late acknowledgement as a sign of life only | Shards would repeat without ever counting as delivered |
+| Merging when a reconciling replica's peer is silent, although it reports | Probably the right fix, since P23 allows new names. It changes when a live replica is excluded, and needs the model and many seeds |

@@ -23,7 +23,13 @@ using security::PacketCipher;
 static_assert(kDatagramPrefixSize + PacketCipher::kOverhead + link::kBasePacketSize <=
               kBaseDatagramSize);
 
+// Counts from a handshake's start, and for a client from its last answer.
 constexpr Duration kHandshakeTimeout = 10s;
+// OpenSSL's 12 retransmissions last under 5 s. If a dial ends after kMinExpiredDialAge and is then
+// still answered, the round trip is too long for them, and the flights to that peer repeat later.
+constexpr Duration kMinExpiredDialAge = 4s;
+constexpr Duration kSlowPeerFlightDelay = 1s;
+constexpr Duration kSlowPeerLifetime = 30s;
 constexpr Duration kReplacedLifetime = 5s;
 constexpr Duration kRefusalInterval = 250ms;
 constexpr int kMaxRefusalExponent = 3;
@@ -61,7 +67,8 @@ struct AssociationTable::Association {
   PeerState* peer_state = nullptr;
   bool is_confirmed = false;  // A packet has arrived, so the peer has finished the handshake.
   bool is_removed = false;
-  MonotonicTime last_receive_time = MonotonicClock::now();
+  const MonotonicTime start_time = MonotonicClock::now();
+  MonotonicTime last_receive_time = start_time;
 
   // The handshake thread owns `session` and `step_input` while is_computing.
   std::unique_ptr<DtlsSession> session;  // Null once the peer needs no further flight.
@@ -158,6 +165,8 @@ void AssociationTable::remove_expired_associations(MonotonicTime now) {
     }
   }
   for (const AssociationPointer& association : expired) remove_association(association);
+  std::erase_if(expired_dials_,
+                [&](const auto& entry) { return now - entry.second.end_time > kHandshakeTimeout; });
 }
 
 void AssociationTable::handle_datagram(std::string_view bytes, const Endpoint& source,
@@ -173,6 +182,7 @@ void AssociationTable::handle_datagram(std::string_view bytes, const Endpoint& s
   const auto entry = associations_.find(datagram.association_id);
   if (entry == associations_.end()) {
     if (datagram.type == DatagramType::kHello) return accept_hello(datagram, source);
+    record_late_answer(datagram.association_id, arrival_time);
     if (datagram.type == DatagramType::kReset) return;
     // This is normal after a restart. The reply is no longer than the datagram that causes it.
     ++statistics_.rejected_input_count;
@@ -186,6 +196,13 @@ void AssociationTable::handle_datagram(std::string_view bytes, const Endpoint& s
   if (association->is_established()) return handle_late_records(association, datagram.records);
   association->send_budget += kMaxAmplification * bytes.size();
   handle_handshake_input(association, datagram.records);
+}
+
+void AssociationTable::record_late_answer(AssociationId id, MonotonicTime arrival_time) {
+  const auto dial = expired_dials_.find(id);
+  if (dial == expired_dials_.end()) return;
+  const auto peer = peers_.find(dial->second.peer_id);
+  if (peer != peers_.end()) peer->second.late_answer_time = arrival_time;
 }
 
 void AssociationTable::accept_hello(const PeerDatagram& hello, const Endpoint& source) {
@@ -238,6 +255,7 @@ void AssociationTable::handle_handshake_input(const AssociationPointer& associat
       association->input.size() >= kMaxQueuedInputCount) {
     return;
   }
+  if (association->is_client) association->last_receive_time = MonotonicClock::now();
   association->input.emplace_back(records);
   association->priority = std::min(association->priority, HandshakePriority::kStarted);
   start_step(association);
@@ -277,9 +295,12 @@ void AssociationTable::finish_step(const AssociationPointer& association) {
   if (session.is_established()) return establish_association(association);
   if (!association->input.empty()) return start_step(association);
   if (!association->is_client) return;
+  const bool is_peer_slow =
+      MonotonicClock::now() < peers_.at(association->peer_id).late_answer_time + kSlowPeerLifetime;
   association->timer.expires_after(
       session.get_retransmission_timeout() +
-      get_congestion_grace(handlers_.get_own_estimate().congestion_delay));
+      std::max(get_congestion_grace(handlers_.get_own_estimate().congestion_delay),
+               is_peer_slow ? kSlowPeerFlightDelay : Duration::zero()));
   association->timer.async_wait(
       [this, weak_association = std::weak_ptr(association)](boost::system::error_code error) {
         const AssociationPointer live = weak_association.lock();
@@ -308,6 +329,7 @@ void AssociationTable::establish_association(const AssociationPointer& associati
   association->last_receive_time = MonotonicClock::now();
   ++statistics_.handshake_count;
   Peer& peer = peers_[identity.id];
+  peer.late_answer_time = kDistantPast;
   peer.associations.push_back(association);
   if (peer.associations.size() > kMaxAssociationsPerPeer) {
     remove_association(peer.associations.front());
@@ -385,7 +407,13 @@ void AssociationTable::fail_association(const AssociationPointer& association,
 void AssociationTable::remove_association(const AssociationPointer& entry) {
   // `entry` may be the pointer that this erases.
   const AssociationPointer association = entry;  // NOLINT(performance-unnecessary-copy-*)
-  if (!association->is_established()) end_handshake(*association);
+  if (!association->is_established()) {
+    end_handshake(*association);
+    const MonotonicTime now = MonotonicClock::now();
+    if (association->is_client && now - association->start_time >= kMinExpiredDialAge) {
+      expired_dials_[association->id] = {association->peer_id, now};
+    }
+  }
   association->is_removed = true;
   associations_.erase(association->id);
   const auto peer = peers_.find(association->peer_id);

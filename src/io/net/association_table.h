@@ -79,9 +79,15 @@ class AssociationTable {
     bool has_answered = false;
     int refusal_count = 0;  // Consecutive answered dials that gave no authentic packet.
     MonotonicTime next_dial_time = kDistantPast;
+    MonotonicTime late_answer_time = kDistantPast;  // Of the last answer to an expired dial.
+  };
+  struct ExpiredDial {
+    NodeId peer_id;
+    MonotonicTime end_time;
   };
 
   void handle_datagram(std::string_view bytes, const Endpoint& source, MonotonicTime arrival_time);
+  void record_late_answer(AssociationId id, MonotonicTime arrival_time);
   void accept_hello(const PeerDatagram& hello, const Endpoint& source);
   [[nodiscard]] std::string compute_cookie(AssociationId id, const Endpoint& source) const;
   void handle_handshake_input(const AssociationPointer& association, std::string_view records);
@@ -107,6 +113,7 @@ class AssociationTable {
   EmulatedFaults faults_;
   std::unordered_map<AssociationId, AssociationPointer> associations_;
   std::unordered_map<NodeId, Peer> peers_;
+  std::unordered_map<AssociationId, ExpiredDial> expired_dials_;  // At most 4 per peer.
   std::multimap<boost::asio::ip::address, AssociationId> pending_ids_;
   delivery::TokenBucket dial_budget_{kDialBurstCount, kStressedDialsPerSecond};
   std::string packet_;  // Scratch space.
