@@ -90,7 +90,7 @@ Its 25 viewers per node fill no member's share, and its hosts are equally slow, 
    Handshakes with such hosts failed after OpenSSL's 12 repetitions, which by the code take under 5 s. Whether a longer limit would let them reconcile was not tried.
 3. **A slow host's own viewers.** The load generator runs them there. They have most of the surge's rebuffering, and a third of its refusals. Those that fail over stay remote, at about 4.5 packets a second instead of 0.65.
 4. **Lease moves in the overload.** In the surge, 81% of the 3,700 moves for `degraded_link` led from a host with a queue of over 50 ms to one without, so they help. In the overload, 88% of 6,700 led to a host with such a queue, as did 95% of 3,000 for `cpu_overload`.
-   Moves also separate a ladder's primaries, which is the likely reason why heartbeats rose from 119,000 to 175,000 a second, and sync notices from 100,000 to 181,000. The rule is unchanged.
+   Moves also separate a ladder's primaries, which is the likely reason why heartbeats rose from 119,000 to 175,000 a second, and sync notices from 100,000 to 181,000. [The rule has changed since](#moves-to-a-congested-standby).
 5. **Streams.** After the overload, 17,000 open in each second. Probes ask a random node whenever a segment is 300 ms late, and each such request subscribes up to three nodes for 10 s. I took that for an effect of the late segments, and left it.
 
 ## A replica behind a queue of seconds
@@ -127,3 +127,17 @@ That the full-size stalls were the last row is an inference: a path between two 
 | A packet age that follows the round trip | The breaker is what keeps frames and repairs away from such a host, so it would get more packets under stress. Not tried |
 | Counting a late acknowledgement as a sign of life only | Shards would repeat without ever counting as delivered |
 | Merging when a reconciling replica's peer is silent, although it reports | Probably the right fix, since P23 allows new names. It changes when a live replica is excluded, and needs the model and many seeds |
+
+## Moves to a congested standby
+
+Item 4 overstates the waste: by the sampled queues, a third of the overload's moves did lead to a host with under half the queue.
+
+| Cause | Gap | Change |
+| --- | --- | --- |
+| `degraded_link` | The standby had to be measurably better already, but by its links to the replicas, which it may use only every 20 s | It reports at least four times its own congestion delay above 50 ms, as the holder counts the replicas' |
+| `cpu_overload` | Only cores counted | If both nodes have over 50 ms, the standby's must be measurably lower. Otherwise the rendition pauses if it must. The lowest cannot pause, and is exempt |
+
+By the samples, the second rule covers up to 1,865 of the overload's 3,038 moves, and 24 of the surge's 225. The first cannot be estimated from them, and a standby whose status is missing still counts as better.
+The holder does not use the link's `peer_congestion_delay` for the first: that presumes its own queue of the standby until a later report, which would delay the move off a slow host.
+
+**No gain was measured.** Seeds 1 to 4 of `--shared-bottleneck` move no lease, and have the same results before and after. Only `CongestedStandbyTest` shows the rules. The cost is more paused renditions while a fleet is congested.

@@ -9,6 +9,7 @@
 #include "core/channel_settings.h"
 #include "core/defects.h"
 #include "log/link_delay.h"
+#include "runtime/congestion.h"
 
 namespace vmesh::transcode {
 namespace {
@@ -42,6 +43,21 @@ double get_available_cores(const pb::CoreOffer& offer, LogNumber log_number,
     cores += rendition.cores();
   }
   return cores;
+}
+
+// Returns the delay that this standby would have to a quorum. Its links to the replicas may have
+// been idle since before a queue formed, so its congestion counts as MovePolicy counts theirs.
+Duration estimate_quorum_delay(const Context& context, const pb::Membership& membership) {
+  const Duration congestion_delay = context.get_link(context.get_node_id()).congestion_delay;
+  return std::max(log::get_quorum_delay(context, membership, log::get_link_delay),
+                  2 * get_congestion_grace(congestion_delay));
+}
+
+// True if this node and `standby` are both congested, and `standby` not measurably less.
+bool shares_congestion(const Context& context, const NodeId& standby) {
+  const LinkEstimate link = context.get_link(standby);
+  return std::min(link.congestion_delay, link.peer_congestion_delay) > kHarmlessCongestionDelay &&
+         !log::is_measurably_lower(context, link.peer_congestion_delay, link.congestion_delay);
 }
 
 }  // namespace
@@ -175,8 +191,7 @@ void Transcoder::send_status(const NodeId& primary, const pb::CoreOffer& offer,
   pb::StandbyStatus& status = *reply.mutable_log()->mutable_standby_status();
   *status.mutable_offer() = offer;
   status.set_link_delay_ms(static_cast<std::uint32_t>(
-      log::get_quorum_delay(context_, get_channel_config().membership(), log::get_link_delay) /
-      1ms));
+      estimate_quorum_delay(context_, get_channel_config().membership()) / 1ms));
   status.set_accepts_handover(accepts_handover);
   status.set_host_delay_ms(context_.get_host_delay() / 1ms);
   status.set_draining(context_.is_draining());
@@ -251,8 +266,11 @@ std::optional<Transcoder::PlannedMove> Transcoder::plan_move() const {
   }
   const double cores = primary_->is_idle() ? 0 : primary_->get_required_cores();
   if (context_.is_draining()) {
-    std::optional<NodeId> successor = find_standby_with_capacity(cores);
-    if (!successor) successor = find_standby_with_capacity(std::numeric_limits<double>::lowest());
+    const std::vector<NodeId> standbys = rank_standbys();
+    std::optional<NodeId> successor = find_standby_with_capacity(standbys, cores);
+    if (!successor) {
+      successor = find_standby_with_capacity(standbys, std::numeric_limits<double>::lowest());
+    }
     if (!successor && !context_.is_stopping()) return std::nullopt;
     return PlannedMove{pb::CAUSE_DRAIN, successor.value_or(NodeId())};
   }
@@ -317,8 +335,13 @@ bool Transcoder::request_handover(double cores) {
       !requested_standby_.empty() && !offers_.contains(requested_standby_) &&
       context_.get_time() - handover_request_time_ < context_.get_settings().lease_duration;
   if (awaits_reply) return true;
-  std::optional<NodeId> standby = find_standby_with_capacity(cores);
-  if (!standby) standby = find_standby_with_capacity(cores, primary_->get_audience());
+  std::vector<NodeId> standbys = rank_standbys();
+  // A move adds to a shared overload, and a pause relieves it. The lowest rendition cannot pause.
+  if (is_pausable()) {
+    std::erase_if(standbys, [&](const NodeId& id) { return shares_congestion(context_, id); });
+  }
+  std::optional<NodeId> standby = find_standby_with_capacity(standbys, cores);
+  if (!standby) standby = find_standby_with_capacity(standbys, cores, primary_->get_audience());
   if (!standby) return false;
   offers_.erase(*standby);  // Its answer renews the offer.
   requested_standby_ = *standby;
@@ -352,8 +375,9 @@ bool Transcoder::has_offered(const NodeId& standby, double cores,
 }
 
 std::optional<NodeId> Transcoder::find_standby_with_capacity(
-    double cores, std::optional<std::uint64_t> audience) const {
-  for (const NodeId& standby : rank_standbys()) {
+    const std::vector<NodeId>& standbys, double cores,
+    std::optional<std::uint64_t> audience) const {
+  for (const NodeId& standby : standbys) {
     if (has_offered(standby, cores, audience)) return standby;
   }
   return std::nullopt;

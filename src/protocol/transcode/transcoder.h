@@ -51,7 +51,7 @@ class Transcoder {
   [[nodiscard]] double get_load() const;
   // Asks a standby that has offered `cores` to reserve them, and releases the lease to it once it
   // has. Without spare ones, it takes those of a lower priority, or of less watched renditions.
-  // Returns false if no standby has offered them.
+  // Returns false if no standby has offered them, or if a pause serves better in shared congestion.
   bool request_handover(double cores);
   [[nodiscard]] MonotonicTime get_acquisition_time() const { return acquisition_time_; }
   [[nodiscard]] pb::Cause get_acquisition_cause() const { return acquisition_cause_; }
@@ -71,10 +71,11 @@ class Transcoder {
   void contact_replicas();
   void handle_standby_status(const NodeId& standby, const pb::StandbyStatus& status);
   [[nodiscard]] std::vector<NodeId> rank_standbys() const;
-  // Returns the first standby that recently offered at least `cores`. With an `audience`, that
-  // includes the cores of renditions that it would pause for this one.
+  // Returns the first of `standbys` that recently offered at least `cores`. With an `audience`,
+  // that includes the cores of renditions that it would pause for this one.
   [[nodiscard]] std::optional<NodeId> find_standby_with_capacity(
-      double cores, std::optional<std::uint64_t> audience = {}) const;
+      const std::vector<NodeId>& standbys, double cores,
+      std::optional<std::uint64_t> audience = {}) const;
   // Returns the first standby whose links justify a move.
   [[nodiscard]] std::optional<NodeId> find_standby_with_better_link() const;
   // Releases the lease for a cause that raises the move penalty.
