@@ -48,3 +48,8 @@ A cue to a new cluster that still awaits its third cabinet gets the right status
 With three of four nodes killed, no `channel.degraded` came: a controller that hears no majority of the cabinets marks no node down.
 
 Not tested on the real programs: more than 128 MiB of held segments, ThreadSanitizer, and the programs of release 0.4.0.
+
+## The fix left a lagging input without a thumbnail
+
+The dashboard's browser test then failed in the full run. Its input runs at half of real time, so a segment takes 4 s, and the wait for the second new one ended after 3 s.
+Each wait now lasts 4.5 s, which is as long as that segment could still be selected. An answer of `off_air` for a stalled channel is 1.5 s later.

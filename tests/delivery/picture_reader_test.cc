@@ -128,11 +128,12 @@ class PictureReaderTest : public testing::Test {
     }
   }
 
-  // On air, it saves segment N at 2 N + 2 seconds.
+  // On air, it saves segment N after N + 1 intervals.
   void run_for(Duration duration) {
     for (; duration > 0s; duration -= kStep) {
       network->run_for(kStep);
-      if (is_on_air && network->get_time().time_since_epoch() % 2s == 0s) save_segment();
+      if (is_on_air && network->get_time().time_since_epoch() % segment_interval == 0s)
+        save_segment();
       for (const NodeId& node_id : network->get_node_ids()) {
         ThumbnailScheduler& scheduler = network->get_node(node_id).service.get_thumbnails();
         if (const std::optional<ThumbnailJob> job = scheduler.take_job()) {
@@ -160,6 +161,7 @@ class PictureReaderTest : public testing::Test {
   std::unique_ptr<TestNetwork> network;
   std::uint64_t gop_length = 2;  // In samples.
   Duration date_offset{};
+  Duration segment_interval = 2s;
   std::uint64_t policy_version = 0;
   bool has_video = true;
   bool is_on_air = true;
@@ -213,6 +215,14 @@ TEST_F(PictureReaderTest, WaitsForASegmentThatBeginsLaterIfDatesAreWrong) {
     run_for(10s);
     EXPECT_THAT(*get_thumbnail().body, HasSubstr("off_air"));
   }
+}
+
+TEST_F(PictureReaderTest, InputAtHalfOfRealTimeHasAPicture) {
+  create_network(1);
+  segment_interval = 4s;
+  date_offset = -1h;
+  run_for(11s);
+  EXPECT_EQ(*get_thumbnail().body, "3a ");
 }
 
 TEST_F(PictureReaderTest, NamesWhyAChannelHasNoPicture) {

@@ -15,8 +15,9 @@ namespace vmesh::delivery {
 class PictureReader final : public ThumbnailScheduler::Reader {
  public:
   static constexpr Duration kPollInterval = 500ms;
-  // For each of two new segments, if none is known to be recent.
-  static constexpr Duration kOffAirTimeout = 3s;
+  // For each of two new segments, if none is known to be recent. A lagging input needs all the time
+  // in which the second one could still be selected.
+  static constexpr Duration kOffAirTimeout = kMaxSelectedAge - kPollInterval;
   static constexpr std::uint64_t kMaxSegmentsSize = 64 << 20;  // In bytes, of all attempts.
 
   // `scheduler` may be constructed later.
