@@ -41,8 +41,9 @@ HttpAddress parse_http_address(std::string_view text) {
       colon == std::string_view::npos ? "" : authority.substr(colon + 1);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
   std::uint16_t port = 0;
-  const char* port_end = port_text.data() + port_text.size();
-  if (std::from_chars(port_text.data(), port_end, port).ptr != port_end || port == 0 ||
+  const char* port_start = port_text.data();
+  const char* port_end = port_start + port_text.size();
+  if (std::from_chars(port_start, port_end, port).ptr != port_end || port == 0 ||
       host.empty() || host.find('/') != std::string_view::npos) {
     throw Error("bad_address", "address=\"{}\", expected HOST:PORT or http://HOST:PORT", text);
   }
