@@ -34,7 +34,7 @@ std::optional<AdminReply> ClusterEditor::advance_acceptance(const AdminOperation
   const FleetMonitor& monitor = state_.get_monitor();
   const Duration node_timeout =
       std::min(context_.get_settings().node_timeout, kOperationTimeout / 2);
-  const AdminReply reply{200, R"({"store_verified":true})"};
+  AdminReply reply{200, R"({"store_verified":true})"};
   if (!monitor.is_degraded()) return reply;
   // This controller may have just started, or may itself be cut off.
   const bool has_observed_nodes = context_.get_time() - operation.start_time >= node_timeout;

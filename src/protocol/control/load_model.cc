@@ -250,7 +250,7 @@ int LoadModel::count_other_cabinets(const Node& node, NodeHealth worst_health,
                                     bool excludes_zone) const {
   return static_cast<int>(std::ranges::count_if(cabinets_, [&](const Cabinet& cabinet) {
     return &cabinet != &cabinets_[node.cabinet_index] && cabinet.has_node(worst_health) &&
-           !(excludes_zone && cabinet.zone_index == node.zone_index);
+           (!excludes_zone || cabinet.zone_index != node.zone_index);
   }));
 }
 

@@ -249,7 +249,7 @@ bool is_excluded_replica_returning(const pb::ChannelConfig& config, const Channe
       reports.get_replica(config.id(), get_last_merge(config).excluded_replica());
   // Without a token, `intact` may describe logs that the node is about to drop.
   return std::ranges::any_of(survivors, is_intact) && report.channel_id() != 0 &&
-         !(report.intact() && report.process_token() != 0);
+         (!report.intact() || report.process_token() == 0);
 }
 
 Duration get_silence_duration(const pb::ChannelConfig& config, const ChannelReports& reports,

@@ -254,8 +254,8 @@ void ChannelReplica::handle_writer_message(const NodeId& source, const pb::Messa
   } else if (body.has_lease_request() &&
              !(body.lease_request().has_claim() &&
                (session_.must_end_session() || has_old_key || config_.suspended())) &&
-             !(message.log_number() == kFrameLog &&
-               backfill_.is_ahead_of_full_quorum(config_.membership()))) {
+             (message.log_number() != kFrameLog ||
+              !backfill_.is_ahead_of_full_quorum(config_.membership()))) {
     const BroadcastAdmission::Decision decision =
         admission_.handle_request(source, message, config_);
     if (decision == BroadcastAdmission::Decision::kPending) return;
