@@ -106,7 +106,7 @@ void Pipeline::write_input(const std::string& name, std::string_view bytes) cons
 std::string Pipeline::run_command(const std::string& command) const {
   const std::string script =
       fmt::format("cd '{}' && ({}) >stdout 2>stderr", directory_.get_path().string(), command);
-  // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe): the commands are the tests' constants.
+  // NOLINTNEXTLINE(bugprone-command-processor): the commands are the tests' constants.
   if (std::system(script.c_str()) != 0 || !read_file("stderr").empty()) {
     throw std::runtime_error(command + ": " + read_file("stderr"));
   }

@@ -163,6 +163,7 @@ int main(int argument_count, char** argument_values) {
   }
   const std::size_t client_count = (std::stoul(arguments[4]) + kThreadCount - 1) / kThreadCount;
   std::vector<std::jthread> threads;
+  threads.reserve(kThreadCount);
   for (std::size_t index = 0; index < kThreadCount; ++index) {
     threads.emplace_back(run_clients, std::ref(workload), client_count, index);
   }

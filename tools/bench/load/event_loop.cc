@@ -76,6 +76,7 @@ void EventLoop::run_until(Seconds end_time) {
   // A batch holds every ready socket, so a socket waits no longer than a timer, and timer
   // lateness bounds both.
   std::vector<epoll_event> events(1 << 15);
+  // NOLINTNEXTLINE(bugprone-float-loop-counter): `now` accumulates no rounding error.
   for (Seconds now = get_time(); now < end_time; now = get_time()) {
     const Seconds deadline = timers_.empty() ? end_time : timers_.begin()->deadline_;
     // A timeout in milliseconds would make each frame up to 1 ms late.

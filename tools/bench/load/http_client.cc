@@ -125,7 +125,7 @@ void HttpClient::handle_timeout() {
 void HttpClient::handle_header() {
   if (strcasecmp(header_name_.c_str(), "location") == 0) location_ = header_value_;
   if (strcasecmp(header_name_.c_str(), "retry-after") == 0) {
-    response_.retry_after = std::atof(header_value_.c_str());
+    response_.retry_after = std::strtod(header_value_.c_str(), nullptr);
   }
   header_name_.clear();
   header_value_.clear();

@@ -18,8 +18,9 @@ constexpr std::size_t kTextSize = 1 + 2 * sizeof(Session);
 // Removes the hexadecimal digits of `value` from `text`.
 template <typename Integer>
 bool take_hex(std::string_view& text, Integer& value) {
-  const char* end = text.data() + 2 * sizeof value;
-  const bool is_valid = std::from_chars(text.data(), end, value, 16).ptr == end;
+  const char* start = text.data();
+  const char* end = start + 2 * sizeof value;
+  const bool is_valid = std::from_chars(start, end, value, 16).ptr == end;
   text.remove_prefix(2 * sizeof value);
   return is_valid;
 }

@@ -281,6 +281,7 @@ std::vector<NodeId> sort_nodes(const Directory& directory, const pb::ChannelConf
   count = std::min(count, ranks.size());
   std::ranges::partial_sort(ranks, ranks.begin() + static_cast<std::ptrdiff_t>(count));
   std::vector<NodeId> node_ids;
+  node_ids.reserve(count);
   for (std::size_t index = 0; index < count; ++index) {
     node_ids.emplace_back(std::get<std::string_view>(ranks[index]));
   }
