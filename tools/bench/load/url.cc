@@ -18,10 +18,11 @@ Url Url::resolve_reference(std::string_view reference) const {
     const std::string authority(reference.substr(0, reference.find('/')));
     reference.remove_prefix(authority.size());
     const std::size_t colon = authority.find(':');
-    result.endpoint = {
-        authority.substr(0, colon),
-        colon == std::string::npos ? default_port : std::stoi(authority.substr(colon + 1)),
-        uses_tls};
+    result.endpoint = {authority.substr(0, colon),
+                       colon == std::string::npos
+                           ? default_port
+                           : static_cast<int>(std::strtol(&authority[colon + 1], nullptr, 10)),
+                       uses_tls};
   }
   if (!reference.starts_with('/')) result.path = path.substr(0, path.rfind('/') + 1);
   for (; reference.starts_with("../"); reference.remove_prefix(3)) {
