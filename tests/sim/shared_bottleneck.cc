@@ -153,6 +153,7 @@ SharedBottleneck::Sample SharedBottleneck::limit_hosts() {
   environment_.trace(TraceLevel::kEvents, "FAULT", "limits: packets={}, cpu={}, max_delay={} s",
                      limits_packets, limits_cpu, to_seconds(max_delay));
   std::vector<std::pair<std::uint64_t, std::uint64_t>> initial_counts;
+  initial_counts.reserve(hosts_.size());
   for (const Host& host : hosts_) {
     initial_counts.emplace_back(host.packets.get_packet_count(), host.cpu.get_operation_count());
   }
@@ -207,6 +208,7 @@ SharedBottleneck::Sample SharedBottleneck::take_sample() {
                        thread == Thread::kMain ? "log" : "delivery", text);
   }
   std::vector<std::int64_t> delays_ms;
+  delays_ms.reserve(hosts_.size());
   for (const Host& host : hosts_) {
     delays_ms.push_back(host.packets.get_delay(environment_.get_time()) / 1ms);
   }
