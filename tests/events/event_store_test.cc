@@ -24,6 +24,7 @@ class EventStoreTest : public testing::Test {
 
   [[nodiscard]] std::vector<Event::Type> list_types() const {
     std::vector<Event::Type> types;
+    types.reserve(log_.store.get_end_offset());
     for (Offset offset = 0; offset < log_.store.get_end_offset(); ++offset)
       types.push_back(log_.store.get_event(offset).type());
     return types;

@@ -30,6 +30,7 @@ class DiskBudgetTest : public testing::Test {
     std::vector<std::int64_t> sizes(demands.size());
     for (int step = 0; step < 100'000; ++step) {
       std::vector<DiskUsage> usages;
+      usages.reserve(sizes.size());
       for (std::size_t index = 0; index < sizes.size(); ++index) {
         usages.push_back(create_usage(sizes[index], demands[index]));
       }

@@ -151,6 +151,7 @@ void Fleet::run_for(Duration duration) {
     }
   };
   std::vector<std::thread> threads;
+  threads.reserve(thread_count_);
   for (unsigned index = 0; index < thread_count_; ++index) threads.emplace_back(run_thread);
   for (std::thread& thread : threads) thread.join();
   for (const std::exception_ptr& error : errors) {
