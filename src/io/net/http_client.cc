@@ -43,8 +43,8 @@ HttpAddress parse_http_address(std::string_view text) {
   std::uint16_t port = 0;
   const char* port_start = port_text.data();
   const char* port_end = port_start + port_text.size();
-  if (std::from_chars(port_start, port_end, port).ptr != port_end || port == 0 ||
-      host.empty() || host.find('/') != std::string_view::npos) {
+  if (std::from_chars(port_start, port_end, port).ptr != port_end || port == 0 || host.empty() ||
+      host.find('/') != std::string_view::npos) {
     throw Error("bad_address", "address=\"{}\", expected HOST:PORT or http://HOST:PORT", text);
   }
   return {std::string(host), port};
