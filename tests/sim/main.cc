@@ -93,6 +93,7 @@ Totals run_seeds(const Arguments& arguments) {
     }
   };
   std::vector<std::thread> threads;
+  threads.reserve(arguments.job_count);
   for (unsigned index = 0; index < arguments.job_count; ++index) threads.emplace_back(run_job);
   for (std::thread& thread : threads) thread.join();
   return totals;

@@ -79,6 +79,7 @@ void StandIn::report_periodically() {
 
 void StandIn::copy_segments(Duration duration) {
   std::vector<double*> transfers;
+  transfers.reserve(missing_bytes_.size());
   for (auto& [channel_id, byte_count] : missing_bytes_) transfers.push_back(&byte_count);
   std::ranges::sort(transfers, {}, [](const double* byte_count) { return *byte_count; });
   double budget = to_seconds(duration) *
