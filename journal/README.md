@@ -176,7 +176,8 @@ One entry per design decision: the problem, each option with its figures, and wh
 - [Testing HTTP/2, thumbnails, the complete era and upgrades](testing-http2-and-thumbnails.md)
 - [Checking P28 to P34 from recorded traffic](promise-check-new-promises.md)
 - [The whole fleet, with replicas that leave slow hosts](full-size-evacuation.md)
-- [Findings of that promise check](promise-check-findings.md)
+- [Figures that were not measured again on 0.5.0](figures-before-0.5.0.md)
+- [Findings of the last promise check](promise-check-findings.md)
 - [The promise check and the last figures of 0.5.0](promise-check-final.md)
 
 ## Bugs

@@ -44,3 +44,18 @@ OpenSSL decodes the authority's extensions at their first use, and publishes the
 
 A unit test with two threads and fresh credentials gave it in 10 runs of 10. Verifying the certificate with that context at its load, before it is shared, gave 0 of 200.
 A suppression of libcrypto would also have hidden two threads on one session, so none was added.
+
+## Eight cores and 90 minutes
+
+The tests had run only on 32 cores. On eight, the release build alone took 14 minutes beside other work, and the whole run was estimated at over 90.
+
+| Change | Gain by itself | Kept |
+| --- | --- | --- |
+| clang-tidy 22, which does not match inside system headers | 17.2 to 6.3 s on one large file | Yes. Fourteen checks that are new since version 14 are off, and `bugprone-unused-return-value` ignores Asio's error codes, as it did. The others found 20 small things |
+| A precompiled header for clang-tidy | 6.3 to 5.8 s | No |
+| Clang 22 for the sanitizer builds | 14 minutes for ASan beside other work. GCC was not timed again | Yes. It needed one comparison rewritten, and no test changed. Its precompiled headers name their directory, so checkouts do not share those objects |
+| The searches for deliberate defects in an optimized program | A seed takes 1.1 s instead of 5.6 | Yes. The same seeds must show the same promises, but no sanitizer watches the defective code |
+| Unit tests beside the process tests | None on a fresh machine, where clang-tidy already fills the idle time | No |
+
+With warm caches, builds took 2.5 minutes and 5,062 unit tests 17, beside one other job. The 932 process tests took 32 minutes on six workers, with the spare CPU time in use.
+Cold builds add about 25 minutes, so a fresh machine should take about 75; that run was not made whole. The goal of 25 minutes was set for 32 cores, and was not timed again.

@@ -141,3 +141,5 @@ By the samples, the second rule covers up to 1,865 of the overload's 3,038 moves
 The holder does not use the link's `peer_congestion_delay` for the first: that presumes its own queue of the standby until a later report, which would delay the move off a slow host.
 
 **No gain was measured.** Seeds 1 to 4 of `--shared-bottleneck` move no lease, and have the same results before and after. Only `CongestedStandbyTest` shows the rules. The cost is more paused renditions while a fleet is congested.
+
+[Runs on real hosts](full-size-evacuation.md) then showed neither a gain nor a loss from these changes.
