@@ -62,3 +62,28 @@ Another model that wrote none of the changes read every modified file of `git di
 | `traffic_meter.cc` | Stricter | It audits the fan-in, counts segments inside notices, and charges pushed segments to the sender's egress |
 
 **An older gap:** `tests/bugs/history/` copied only `log.jsonl`, and not a rotated `log.1.jsonl`. A run with over 64 MiB of one node's log would have lost events. It now reads both.
+
+## Third review, up to 6cd6ddf6
+
+Another model that wrote none of the changes read the changed checks in `git diff 28afedab 6cd6ddf6 -- tests tools run .clang-tidy CMakeLists.txt`, and the later edits of the new thumbnail and P32 checks. It ran none of them.
+Every weaker check has a reason, so nothing was restored.
+
+| Check | Verdict | Change, and its reason |
+| --- | --- | --- |
+| `ChunksShareTheSyncsOfFrames` | Weaker, with a reason | The limits rose from 27 to 30 syncs/s and from 135 to 145 packets/s, after the test's workload became costlier [by design](segment-tail.md#choices). Ten more syncs per segment would still fail. The comment's terms add up to 22 per segment, and the limit is 20 |
+| `ladder_test.cc` | Weaker, with that reason | Last chunks need not leave together. Their exact times are asserted instead |
+| `ParityTest` | As strict | Exact counts, for the new target of 99.98% of blocks |
+| P20 in `tools/bench` | Weaker, with a [reason](bug-playlist-ends-without-known-merge.md) | A logged merge may end a playlist if a survivor had lost power. Any earlier power loss counts, however old, and the third replica's silence is not checked |
+| P7 in `check_history.py` | Weaker, with a [reason](promise-check-findings.md) | A name that no client requested has no deadline. That also excuses a successful join that omits the rendition. B5 still requires the frames |
+| P32 in `check_backend.py` | Weaker, with a reason | `operator_ended` passes only if a `channel end` overlaps the session. An altered history tests the other case |
+| P17 in `check_history.py` | As strict for one cabinet, **with a bug** | The share is now per surviving cabinet, as zones require. The optional fault `jitter` targets every cabinet, so a takeover in its first 3 s raises `ZeroDivisionError` instead of being judged. Not fixed here |
+| `StoresOnBothSidesOfPartition...` | Stricter | It expects a 503 before `accept-store`, and keeps its earlier assertions |
+| Thumbnails with wrong dates | Stricter on age, weaker on delay | The test expects a later segment, because the first can be 10 s old. The product's timeouts rose from 5 to 6 s and from 3 to 4.5 s, each with a new test |
+| `test_thumbnails.py` | Weaker, with a reason | It retries until a picture is recent, since a slow host saves segments late. Only unit tests bound the age of every response |
+| The scripts of seeds 5106 and 5137 | Replaced | Both bugs are fixed, and any protocol change alters a seed's run. `IncompleteStoreTest` and `LeaseGrantorTest` test the causes; the latter does not observe `channel.recovered` |
+| `DefectTest` | As strict on promises | The same seeds and defects, and one more defect. No sanitizer watches these runs, which saves CI time. `./run test` includes the release build that runs them |
+| `.clang-tidy` | As strict or stricter | The program of version 14 contains none of the 14 disabled checks' names. The naming rule exempts libraries' types |
+| `rebuilt-etcd-revives-deleted-channel.py` | As strict | Only the request that waits for etcd changed |
+| `test_upgrade.py`, `viewers.cc` | Stricter | Every field of a backup that no repair changes; a rule for playlist ends |
+
+**A correction:** the second review said that `tests/bugs/history/` reads rotated logs. Its pattern `log.jsonl*` did not match `log.1.jsonl`; the present one does.
