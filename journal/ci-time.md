@@ -51,7 +51,7 @@ The tests had run only on 32 cores. On eight, the release build alone took 14 mi
 
 | Change | Gain by itself | Kept |
 | --- | --- | --- |
-| clang-tidy 22, which does not match inside system headers | 17.2 to 6.3 s on one large file | Yes. Fourteen checks that are new since version 14 are off, and `bugprone-unused-return-value` ignores Asio's error codes, as it did. The others found 20 small things |
+| clang-tidy 22, which does not match inside system headers | 17.2 to 6.3 s on one large file | Yes. Fourteen checks that are new since version 14 are off, and `bugprone-unused-return-value` ignores Asio's error codes, as it did. The others found 19 small things |
 | A precompiled header for clang-tidy | 6.3 to 5.8 s | No |
 | Clang 22 for the sanitizer builds | 14 minutes for ASan beside other work. GCC was not timed again | Yes. It needed one comparison rewritten, and no test changed. Its precompiled headers name their directory, so checkouts do not share those objects |
 | The searches for deliberate defects in an optimized program | A seed takes 1.1 s instead of 5.6 | Yes. The same seeds must show the same promises, but no sanitizer watches the defective code |

@@ -63,7 +63,7 @@ Two groups of 24 four-core servers and two generators ran `tenth_size_overload` 
 
 5. **On 996 cores the fleet is out of CPU.** With 293,000 viewers the median host is 68% busy, and with probes alone 44%. At the peak 10% is idle, 15% is the tunnel, 20% the kernel, 9% steal, and 8% the load generator and its recorder. The nodes have 36%.
 
-A host of the full size is busier than one of the tenth with the same channels and viewers, since a popular channel then has up to 60 cabinets, and the VMs were slower. This run does not separate the two.
+A host of the full size is busier than one of the tenth with the same channels and viewers. A popular channel then spans up to 60 cabinets, and the VMs lost more CPU time; this run does not separate the two.
 Refusals are not free: hosts sent as many packets for 444,000 viewers as run A's did for 1,150,000. Cheaper refusals, and fewer streams per node, come before the tail.
 
 ## Where the time goes, in run C

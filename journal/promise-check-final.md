@@ -12,7 +12,7 @@ All ran for 300 s, at a 30 ms round trip and 1% loss, with the [independent chec
 | fdb0a720 | 4200 (zones, backend), 4201 (upgrade), 4202 (several faults, deletions) | 59% | 349,000; 119 | Every rule passed |
 
 **Eight at once are too many for 32 cores that lose a fifth of their time.** Those runs test safety, and not deadlines. None of the three later ones had a merge.
-The two P29 scenarios were not run at 1% loss. Seed 3 of `--shared-bottleneck` fails P29, before and after the last changes.
+At 1% loss, `overload_priority`, and `overload_encoder_cpu` with three priorities, had no P29 violation in one run each. They missed other limits: 82% playing and 4.4% of rebuffering; and 7 moves and one P24. Seed 3 of `--shared-bottleneck` fails P29, before and after the last changes.
 
 ## The reference network
 
@@ -43,6 +43,13 @@ It had never run on enough cores. **It fails:** the subject refuses most joins.
 
 No host was quiet. Joins were refused from the first second of viewers. In the last run's log, the triggers were the delivery core, then the viewer threads and the barriers.
 The delivery thread takes 0.7 cores for 260 renditions, where `relay_cost` predicts 0.44. With one region, a node should carry a fifth of those renditions; that case was not run.
+
+The rolling upgrade passed from 28afedab's programs, capped at level 1, to fdb0a720's.
+
+## Eight million simulated viewers
+
+`vmesh-fleet-sim --jobs 32 --loss none`, at fdb0a720, one seed, took 158 CPU minutes and 25 GiB. With uplinks 81% full, it refused no join and violated nothing.
+A node fetched 38 renditions on average and at most 72, against a goal of 50 and a limit of 31. The highest fan-in was 120. One region per cabinet was not run.
 
 ## Others
 

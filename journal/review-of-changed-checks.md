@@ -76,7 +76,7 @@ Every weaker check has a reason, so nothing was restored.
 | P20 in `tools/bench` | Weaker, with a [reason](bug-playlist-ends-without-known-merge.md) | A logged merge may end a playlist if a survivor had lost power. Any earlier power loss counts, however old, and the third replica's silence is not checked |
 | P7 in `check_history.py` | Weaker, with a [reason](promise-check-findings.md) | A name that no client requested has no deadline. That also excuses a successful join that omits the rendition. B5 still requires the frames |
 | P32 in `check_backend.py` | Weaker, with a reason | `operator_ended` passes only if a `channel end` overlaps the session. An altered history tests the other case |
-| P17 in `check_history.py` | As strict for one cabinet, **with a bug** | The share is now per surviving cabinet, as zones require. The optional fault `jitter` targets every cabinet, so a takeover in its first 3 s raises `ZeroDivisionError` instead of being judged. Not fixed here |
+| P17 in `check_history.py` | As strict for one cabinet, **with a bug** | The share is now per surviving cabinet, as zones require. The optional fault `jitter` targets every cabinet, so a takeover in its first 3 s raises `ZeroDivisionError` instead of being judged. Since fixed: that fault has the earlier bound |
 | `StoresOnBothSidesOfPartition...` | Stricter | It expects a 503 before `accept-store`, and keeps its earlier assertions |
 | Thumbnails with wrong dates | Stricter on age, weaker on delay | The test expects a later segment, because the first can be 10 s old. The product's timeouts rose from 5 to 6 s and from 3 to 4.5 s, each with a new test |
 | `test_thumbnails.py` | Weaker, with a reason | It retries until a picture is recent, since a slow host saves segments late. Only unit tests bound the age of every response |

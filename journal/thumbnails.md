@@ -69,4 +69,4 @@ the work stopped there.
 
 The simulator has no H.264 channel, and a thumbnail changes nothing until it is requested. The reader
 instead runs in the delivery tests' network, with random losses of nodes, cabinets and packets, GOP
-lengths and wrong dates. Each request must get one answer within 5 s, and no picture may be too old.
+lengths and wrong dates. Each request must get one answer within 6 s, and no picture may be too old.

@@ -848,7 +848,9 @@ class Checker:
             )
             if counts and len(fault["targets"]) > 1 and self.has_deadlines(start, start + 3):
                 lost_count = len(set(map(get_cabinet, fault["targets"])))
-                survivor_count = self.options["cabinets"] - lost_count
+                # Jitter targets every cabinet, and has the bound of one cabinet's loss.
+                cabinet_count = self.options["cabinets"]
+                survivor_count = cabinet_count - lost_count or cabinet_count - 1
                 bound = math.ceil(1.5 * counts.total() / survivor_count) + 1
                 self.expect(
                     "P17 no cabinet takes over 1.5 times its share, plus 1",
